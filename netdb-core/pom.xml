@@ -9,4 +9,12 @@
   </parent>
 
   <artifactId>netdb-core</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
+  </dependencies>
 </project>

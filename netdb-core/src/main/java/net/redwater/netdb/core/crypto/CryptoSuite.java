@@ -1,0 +1,47 @@
+package net.redwater.netdb.core.crypto;
+
+import java.nio.charset.StandardCharsets;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The cryptographic primitives of the protocol. An instance belongs to one thread. */
+public interface CryptoSuite {
+    int KEY_BYTES = 32;
+    int HASH_BYTES = 32;
+    int SIGNATURE_BYTES = 64;
+    int TAG_BYTES = 16;
+
+    /** Returns the SHA-256 of the concatenation of {@code parts}. */
+    byte[] hash(byte[]... parts);
+
+    /** Returns the HMAC-SHA-256 of the concatenation of {@code parts}. */
+    byte[] hmac(byte[] key, byte[]... parts);
+
+    SigningKeyPair deriveSigningKeyPair(byte[] seed);
+
+    byte[] sign(SigningKeyPair keyPair, byte[] message);
+
+    boolean verify(byte[] publicKey, byte[] message, byte[] signature);
+
+    /** Returns an ephemeral key pair. A suite may use its provider's secure generator instead of {@code random}. */
+    AgreementKeyPair generateAgreementKeyPair(RandomGenerator random);
+
+    AgreementKeyPair deriveAgreementKeyPair(byte[] privateKey);
+
+    /** Returns the X25519 shared secret, or null if {@code peerPublicKey} has low order. */
+    byte @Nullable [] agree(AgreementKeyPair keyPair, byte[] peerPublicKey);
+
+    /** Encrypts with ChaCha20-Poly1305. As in Noise, the 12-byte nonce is 4 zero bytes and {@code nonce} in little-endian. */
+    byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext);
+
+    /** Reverses {@link #seal}, or returns null if {@code ciphertext} is not authentic. */
+    byte @Nullable [] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext);
+
+    /** XORs the ChaCha20 keystream into a range of {@code data}, in place. */
+    void applyKeystream(byte[] key, long nonce, byte[] data, int offset, int length);
+
+    /** Derives an independent 32-byte key from {@code secret} for the purpose that {@code label} names. */
+    default byte[] deriveKey(byte[] secret, String label) {
+        return hmac(secret, label.getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,26 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.function.Consumer;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** A decrypted query, to be answered at most once, immediately or later. */
+public interface IncomingRequest {
+    /** Returns the datagram's source, which may be spoofed unless an upload has arrived. */
+    Endpoint getSource();
+
+    /** Returns the plaintext, starting with its request type byte. */
+    byte[] getPayload();
+
+    /**
+     * Answers the query. {@code payload} must keep the reply within 3 times the query's size (R13), which 100 bytes
+     * always do; anything larger belongs in {@code attachment}.
+     */
+    void reply(byte[] payload, byte @Nullable [] attachment);
+
+    /** Answers with a reply that does not count toward the request's completion rules. */
+    void refuse(byte[] payload);
+
+    /** Asks for the request's upload. {@code callback} runs at most once, and never after the query is answered. */
+    void requestUpload(Consumer<byte[]> callback);
+}

@@ -1,0 +1,44 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.List;
+import net.redwater.netdb.core.routing.Contact;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to several floodfills. The response is sent once every rule holds and the attachments have arrived, once
+ * every target has replied, or on timeout. Without rules, it waits for every target.
+ *
+ * @param attachmentLimit how many of the offered attachments to fetch, from the first responders that offer one
+ * @param upload a blob that targets may ask for
+ * @param uploadToAll whether every target that asks gets the upload at once, instead of one target at a time
+ * @param timeoutMillis how long the fan-out waits for replies, not counting the tunnel's round trip
+ */
+public record Request(
+        List<Target> targets,
+        List<CompletionRule> rules,
+        int attachmentLimit,
+        byte @Nullable [] upload,
+        boolean uploadToAll,
+        int timeoutMillis) {
+    public static final int MAX_TARGETS = Integer.SIZE;
+    public static final int MAX_RULES = 32;
+    public static final int MAX_ATTACHMENTS = 4;
+    public static final int MAX_TIMEOUT_MILLIS = 3000;
+
+    /** The largest payload of a query or a reply. */
+    public static final int MAX_PAYLOAD_BYTES = 1024;
+
+    /** The largest attachment or upload. */
+    public static final int MAX_BLOB_BYTES = 6144;
+
+    /** A floodfill and its plaintext query. A {@code spare} is asked only if other targets are late or refuse. */
+    public record Target(Contact floodfill, byte[] payload, boolean spare) {}
+
+    /** Holds once {@code replyCount} of the targets in {@code targetMask} (bit i is target i) reply without refusing. */
+    public record CompletionRule(int targetMask, int replyCount) {}
+
+    /** Creates a request to one floodfill that fetches its attachment, if it offers one. */
+    public static Request createSingle(Contact floodfill, byte[] payload, int timeoutMillis) {
+        return new Request(List.of(new Target(floodfill, payload, false)), List.of(), 1, null, false, timeoutMillis);
+    }
+}

@@ -1,0 +1,8 @@
+package net.redwater.netdb.core.exchange;
+
+/** Serves one type of request on a floodfill. A query can be replayed, so handling must be idempotent. */
+@FunctionalInterface
+public interface RequestHandler {
+    /** May throw {@code MalformedMessageException}, which drops the request. */
+    void handleRequest(IncomingRequest request);
+}

@@ -1,0 +1,28 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.List;
+import net.redwater.netdb.core.routing.FloodfillTable;
+
+/** What the directory needs to know about membership. Every method takes constant time. */
+public interface MembershipView {
+    /** The longest time for which a ready router's table lacks a change that another's has (R8). */
+    long MAX_VIEW_LAG_MILLIS = 60_000;
+
+    /** Returns the floodfills that are established now. */
+    FloodfillTable getTable();
+
+    /**
+     * Returns every table that a ready router may be using, oldest first: those in force here during the last view lag,
+     * the current one, and those that scheduled additions will soon bring. A write needs its quorums in each (R8).
+     */
+    List<FloodfillTable> getWriteTables();
+
+    /** Returns whether the table is complete and at most one view lag old. */
+    boolean isReady();
+
+    /** Returns whether this router cannot reach most floodfills, and so assumes that it is cut off (R15). */
+    boolean isIsolated();
+
+    /** Runs {@code listener} after each change of the table, of readiness or of isolation. */
+    void addListener(Runnable listener);
+}

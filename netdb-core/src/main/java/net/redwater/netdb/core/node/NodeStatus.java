@@ -1,0 +1,41 @@
+package net.redwater.netdb.core.node;
+
+import java.util.List;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.FloodfillTable;
+
+/**
+ * A snapshot of one router. It names no looked-up key and no service.
+ *
+ * @param problems why the router is not healthy, as sentences for its operator
+ * @param roleReason why the router is or is not a floodfill
+ * @param clockOffsetMillis the local clock minus the median of the peers' clocks
+ */
+public record NodeStatus(
+        RecordKey routerKey,
+        List<String> problems,
+        Role role,
+        String roleReason,
+        long probationRemainingMillis,
+        Reachability reachability,
+        long clockOffsetMillis,
+        FloodfillTable table,
+        List<Long> candidatePositions,
+        int knownRelayCount,
+        int tunnelCount,
+        int transitTunnelCount,
+        int storedRecordCount) {
+    /** The most that a router does for others. */
+    public enum Role {
+        CLIENT,
+        RELAY,
+        CANDIDATE,
+        FLOODFILL
+    }
+
+    /** Returns whether lookups work and, on a floodfill, whether it has caught up. */
+    public boolean isHealthy() {
+        return problems.isEmpty();
+    }
+}

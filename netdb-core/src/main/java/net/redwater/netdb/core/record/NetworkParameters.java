@@ -1,0 +1,52 @@
+package net.redwater.netdb.core.record;
+
+import java.time.Duration;
+
+/**
+ * The constants that all routers of a network share.
+ *
+ * @param maxClockSkewMillis the largest tolerated difference between two routers' clocks
+ * @param addressPrefixRules whether relays of a tunnel and floodfill candidates are limited per address prefix
+ */
+public record NetworkParameters(
+        long networkId,
+        long probationMillis,
+        long serviceLifetimeMillis,
+        long routerLifetimeMillis,
+        long maxClockSkewMillis,
+        boolean addressPrefixRules) {
+    public NetworkParameters {
+        requireAtLeast("probation", probationMillis, 0);
+        requireAtLeast("service lifetime", serviceLifetimeMillis, 1000);
+        requireAtLeast("router lifetime", routerLifetimeMillis, 1000);
+        requireAtLeast("max clock skew", maxClockSkewMillis, 1000);
+    }
+
+    public static NetworkParameters createDefault(long networkId) {
+        return new NetworkParameters(
+                networkId,
+                Duration.ofDays(1).toMillis(),
+                Duration.ofMinutes(11).toMillis(),
+                Duration.ofMinutes(66).toMillis(),
+                Duration.ofMinutes(1).toMillis(),
+                true);
+    }
+
+    public long getLifetimeMillis(RecordType type) {
+        return type == RecordType.SERVICE ? serviceLifetimeMillis : routerLifetimeMillis;
+    }
+
+    /**
+     * Returns the time until which the version in {@code header} must be remembered (R2). An older version may come
+     * from a clock that is ahead by the skew, and a reader's clock may be behind by as much.
+     */
+    public long getRetentionEndMillis(RecordHeader header) {
+        return header.publishTimeMillis() + getLifetimeMillis(header.type()) + 2 * maxClockSkewMillis;
+    }
+
+    private static void requireAtLeast(String name, long millis, long minMillis) {
+        if (millis < minMillis) {
+            throw new IllegalArgumentException(name + " is " + millis + " ms, expected at least " + minMillis + " ms");
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package net.redwater.netdb.core.record;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+/** Encodes the options map that ends both kinds of body: sized UTF-8 names and values, up to the last byte. */
+final class RecordOptions {
+    private RecordOptions() {}
+
+    static Map<String, String> copySorted(Map<String, String> options) {
+        return options.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(options));
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code options} and {@code otherByteCount} overflow a record. */
+    static void requireWithinRecordSize(Map<String, String> options, int otherByteCount) {
+        long byteCount = otherByteCount;
+        for (Map.Entry<String, String> option : options.entrySet()) {
+            byteCount += 2L * Short.BYTES + encodeText(option.getKey()).length + encodeText(option.getValue()).length;
+        }
+        if (byteCount > SignedRecord.MAX_BYTES) {
+            throw new IllegalArgumentException(
+                    "record would have " + byteCount + " bytes, expected at most " + SignedRecord.MAX_BYTES);
+        }
+    }
+
+    static void write(Map<String, String> options, ByteWriter writer) {
+        options.forEach(
+                (name, value) -> writer.writeSizedBytes(encodeText(name)).writeSizedBytes(encodeText(value)));
+    }
+
+    static Map<String, String> read(ByteReader reader) {
+        Map<String, String> options = new TreeMap<>();
+        while (reader.getRemaining() > 0) {
+            if (options.put(readText(reader), readText(reader)) != null) {
+                throw new MalformedMessageException("an option name is repeated");
+            }
+        }
+        return options;
+    }
+
+    private static byte[] encodeText(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static String readText(ByteReader reader) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(reader.readSizedBytes()))
+                    .toString();
+        } catch (CharacterCodingException exception) {
+            throw new MalformedMessageException("an option is not UTF-8");
+        }
+    }
+}

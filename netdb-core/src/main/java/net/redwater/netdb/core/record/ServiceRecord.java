@@ -1,0 +1,52 @@
+package net.redwater.netdb.core.record;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/** A service's entry points, and options for the embedding application. */
+public record ServiceRecord(List<EntryPoint> entryPoints, Map<String, String> options) implements RecordBody {
+    public static final int MAX_ENTRY_POINTS = 16;
+
+    private static final int ENVELOPE_BYTES = SignedRecord.OVERHEAD_BYTES + BodyCodec.ENCRYPTION_OVERHEAD_BYTES;
+
+    /** Throws {@link IllegalArgumentException} for more than 16 entry points, or a signed record over 4 KiB. */
+    public ServiceRecord {
+        if (entryPoints.size() > MAX_ENTRY_POINTS) {
+            throw new IllegalArgumentException(
+                    "record has " + entryPoints.size() + " entry points, expected at most " + MAX_ENTRY_POINTS);
+        }
+        RecordOptions.requireWithinRecordSize(options, ENVELOPE_BYTES + 1 + entryPoints.size() * EntryPoint.BYTES);
+        entryPoints = List.copyOf(entryPoints);
+        options = RecordOptions.copySorted(options);
+    }
+
+    /** Parses the plaintext of a record that is within the size limit and expires at {@code recordExpiryMillis}. */
+    static ServiceRecord decode(byte[] plaintext, long recordExpiryMillis) {
+        ByteReader reader = new ByteReader(plaintext);
+        List<EntryPoint> entryPoints = new ArrayList<>();
+        for (int count = reader.readBoundedU8("entry point count", MAX_ENTRY_POINTS); count > 0; count--) {
+            EntryPoint entryPoint = EntryPoint.read(reader);
+            entryPoints.add(
+                    entryPoint.expiresAtMillis() == EntryPoint.RECORD_EXPIRY
+                            ? new EntryPoint(entryPoint.gateway(), entryPoint.tunnelId(), recordExpiryMillis)
+                            : entryPoint);
+        }
+        return new ServiceRecord(entryPoints, RecordOptions.read(reader));
+    }
+
+    @Override
+    public byte[] encode() {
+        ByteWriter writer = new ByteWriter().writeU8(entryPoints.size());
+        entryPoints.forEach(entryPoint -> entryPoint.write(writer));
+        RecordOptions.write(options, writer);
+        return writer.toByteArray();
+    }
+
+    /** Returns the size of the signed record with this body. An option adds 4 bytes, its name and its value. */
+    public int getSignedSize() {
+        return ENVELOPE_BYTES + encode().length;
+    }
+}

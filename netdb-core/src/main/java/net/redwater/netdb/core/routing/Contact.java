@@ -1,0 +1,36 @@
+package net.redwater.netdb.core.routing;
+
+import java.util.Arrays;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** What it takes to send a router an encrypted message. Compared by value. */
+public record Contact(RecordKey routerKey, byte[] encryptionKey, Endpoint endpoint) {
+    public static Contact of(RouterIdentity identity, Endpoint endpoint) {
+        return new Contact(identity.key(), identity.encryptionKeyPair().getPublicKey(), endpoint);
+    }
+
+    public long getPosition() {
+        return routerKey.getPosition();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object object) {
+        return object instanceof Contact other
+                && routerKey.equals(other.routerKey)
+                && endpoint.equals(other.endpoint)
+                && Arrays.equals(encryptionKey, other.encryptionKey);
+    }
+
+    @Override
+    public int hashCode() {
+        return routerKey.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return routerKey + "@" + endpoint;
+    }
+}

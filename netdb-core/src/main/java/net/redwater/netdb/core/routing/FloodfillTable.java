@@ -1,0 +1,98 @@
+package net.redwater.netdb.core.routing;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.record.RecordKey;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable set of established floodfills. Routers in one process may share an instance. */
+public final class FloodfillTable {
+    public static final FloodfillTable EMPTY = of(List.of());
+
+    private final List<Floodfill> floodfills;
+    private final PositionIndex memberIndex;
+    private final PositionIndex seniorIndex;
+
+    private FloodfillTable(List<Floodfill> floodfills, List<Floodfill> seniors) {
+        this.floodfills = floodfills;
+        memberIndex = new PositionIndex(floodfills);
+        seniorIndex = new PositionIndex(seniors);
+    }
+
+    /** Creates a table, or throws {@link IllegalArgumentException} if two of {@code members} share a position. */
+    public static FloodfillTable of(Collection<Floodfill> members) {
+        Comparator<Floodfill> byPosition =
+                (first, second) -> Long.compareUnsigned(first.getPosition(), second.getPosition());
+        List<Floodfill> floodfills = members.stream().sorted(byPosition).toList();
+        for (int index = 1; index < floodfills.size(); index++) {
+            if (floodfills.get(index).getPosition() == floodfills.get(index - 1).getPosition()) {
+                throw new IllegalArgumentException(
+                        "position of " + floodfills.get(index).contact() + " is repeated");
+            }
+        }
+        // The sort is stable, so equal ages are ordered by position on every router.
+        List<Floodfill> seniors = floodfills.stream()
+                .sorted(Comparator.comparingLong(Floodfill::optInTimeMillis))
+                .limit(Math.max(ReplicaGroups.GROUP_SIZE, floodfills.size() / 3))
+                .sorted(byPosition)
+                .toList();
+        return new FloodfillTable(floodfills, seniors);
+    }
+
+    /** Returns the members by unsigned position. */
+    public List<Floodfill> getFloodfills() {
+        return floodfills;
+    }
+
+    public int size() {
+        return floodfills.size();
+    }
+
+    public @Nullable Floodfill findFloodfill(long position) {
+        int index = memberIndex.indexOf(position);
+        return index < 0 ? null : floodfills.get(index);
+    }
+
+    public boolean contains(RecordKey routerKey) {
+        Floodfill floodfill = findFloodfill(routerKey.getPosition());
+        return floodfill != null && floodfill.contact().routerKey().equals(routerKey);
+    }
+
+    /** Returns whether the member at {@code position} is in the oldest third, or among the 8 oldest. */
+    public boolean isSenior(long position) {
+        return seniorIndex.indexOf(position) >= 0;
+    }
+
+    /** Returns up to {@code count} members by increasing XOR distance from {@code position}. */
+    public List<Contact> findClosest(long position, int count) {
+        return memberIndex.findClosest(position, count);
+    }
+
+    public ReplicaGroups getReplicas(RoutingKey routingKey) {
+        return new ReplicaGroups(
+                memberIndex.findClosest(routingKey.position(), ReplicaGroups.GROUP_SIZE),
+                seniorIndex.findClosest(routingKey.position(), ReplicaGroups.GROUP_SIZE));
+    }
+
+    /** Returns the routing keys of which the member at {@code position} is a replica; none if it is no member. */
+    public ReplicaRange getRange(long position) {
+        return new ReplicaRange(
+                position,
+                Stream.of(memberIndex, seniorIndex)
+                        .filter(index -> index.indexOf(position) >= 0)
+                        .map(index -> index.countSiblings(position, ReplicaGroups.GROUP_SIZE))
+                        .toList());
+    }
+
+    /** Returns every member that is a replica of a routing key in {@code range}. */
+    public Set<Contact> findReplicas(ReplicaRange range) {
+        Set<Contact> replicas = new LinkedHashSet<>();
+        memberIndex.collectGroupMembers(range, replicas);
+        seniorIndex.collectGroupMembers(range, replicas);
+        return replicas;
+    }
+}

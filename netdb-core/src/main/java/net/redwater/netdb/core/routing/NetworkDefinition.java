@@ -1,0 +1,46 @@
+package net.redwater.netdb.core.routing;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
+
+/**
+ * The content of a network file.
+ *
+ * @param founders the floodfills that need no probation
+ * @param seeds the floodfills from which a new router gets its first table
+ */
+public record NetworkDefinition(
+        NetworkParameters parameters, EpochSchedule epochSchedule, List<Floodfill> founders, List<Contact> seeds) {
+    public NetworkDefinition {
+        founders = List.copyOf(founders);
+        seeds = List.copyOf(seeds);
+    }
+
+    public RoutingKey getRoutingKey(CryptoSuite crypto, RecordKey key, long epoch) {
+        return RoutingKey.derive(crypto, parameters.networkId(), key, epoch);
+    }
+
+    /** Returns the routing key under which a reader asks for {@code key} when its clock shows {@code wallTimeMillis}. */
+    public RoutingKey getRoutingKeyAt(CryptoSuite crypto, RecordKey key, long wallTimeMillis) {
+        return getRoutingKey(crypto, key, epochSchedule.getEpoch(key, wallTimeMillis));
+    }
+
+    /** Returns the routing key of every epoch in which a reader may need {@code record} (R3), oldest first. */
+    public List<RoutingKey> getRoutingKeys(CryptoSuite crypto, SignedRecord record) {
+        RecordHeader header = record.getHeader();
+        long startMillis = header.publishTimeMillis() - parameters.maxClockSkewMillis();
+        long endMillis = header.publishTimeMillis()
+                + parameters.getLifetimeMillis(header.type())
+                + parameters.maxClockSkewMillis();
+        return LongStream.rangeClosed(
+                        epochSchedule.getEpoch(record.getKey(), startMillis),
+                        epochSchedule.getEpoch(record.getKey(), endMillis))
+                .mapToObj(epoch -> getRoutingKey(crypto, record.getKey(), epoch))
+                .toList();
+    }
+}

@@ -1,0 +1,28 @@
+package net.redwater.netdb.core.routing;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A requirement that {@code requiredCount} of {@code members} have answered. */
+public record Quorum(List<Contact> members, int requiredCount) {
+    public int countMembers(Predicate<Contact> hasAnswered) {
+        int count = 0;
+        for (Contact member : members) {
+            count += hasAnswered.test(member) ? 1 : 0;
+        }
+        return count;
+    }
+
+    public boolean isMet(Predicate<Contact> hasAnswered) {
+        return countMembers(hasAnswered) >= requiredCount;
+    }
+
+    public static boolean areMet(List<Quorum> quorums, Predicate<Contact> hasAnswered) {
+        for (Quorum quorum : quorums) {
+            if (!quorum.isMet(hasAnswered)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

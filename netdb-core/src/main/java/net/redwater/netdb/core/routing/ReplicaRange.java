@@ -1,0 +1,88 @@
+package net.redwater.netdb.core.routing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/**
+ * The routing keys for which one floodfill is in a replica group, described without the table.
+ *
+ * <p>Under XOR distance, the floodfills whose position first differs from ours in bit {@code i} are closer to a key
+ * exactly when the key also differs from our position in bit {@code i}. Our rank is therefore the sum of these sibling
+ * counts over the differing bits, and we are in the group when it is below the group size. A floodfill sends its range
+ * to its peers, so reconciliation covers the right keys even when their tables differ.
+ */
+public final class ReplicaRange {
+    public static final ReplicaRange EMPTY = new ReplicaRange(0, List.of());
+
+    private static final int MAX_GROUP_COUNT = 2;
+
+    private final long position;
+    private final List<byte[]> siblingCountsByGroup;
+
+    ReplicaRange(long position, List<byte[]> siblingCountsByGroup) {
+        this.position = position;
+        this.siblingCountsByGroup =
+                siblingCountsByGroup.stream().map(ReplicaRange::trimZeros).toList();
+    }
+
+    public static ReplicaRange read(ByteReader reader) {
+        long position = reader.readLong();
+        List<byte[]> groups = new ArrayList<>();
+        for (int count = reader.readBoundedU8("group count", MAX_GROUP_COUNT); count > 0; count--) {
+            groups.add(reader.readBytes(reader.readBoundedU8("depth", Long.SIZE)));
+        }
+        return new ReplicaRange(position, groups);
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeLong(position).writeU8(siblingCountsByGroup.size());
+        siblingCountsByGroup.forEach(counts -> writer.writeU8(counts.length).writeBytes(counts));
+    }
+
+    public boolean isEmpty() {
+        return siblingCountsByGroup.isEmpty();
+    }
+
+    public boolean contains(RoutingKey routingKey) {
+        return containsAny(routingKey.position(), -1L);
+    }
+
+    /** Returns whether the range has a key that equals {@code bits} wherever {@code mask} is set. */
+    boolean containsAny(long bits, long mask) {
+        long distance = (bits ^ position) & mask;
+        for (byte[] siblingCounts : siblingCountsByGroup) {
+            int rank = 0;
+            for (int depth = 0; depth < siblingCounts.length; depth++) {
+                rank += distance << depth < 0 ? siblingCounts[depth] & 0xff : 0;
+            }
+            if (rank < ReplicaGroups.GROUP_SIZE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns true only if this range includes all of {@code other}; it may return false although it does. */
+    public boolean covers(ReplicaRange other) {
+        return other.siblingCountsByGroup.stream()
+                .allMatch(otherCounts -> position == other.position
+                        && siblingCountsByGroup.stream().anyMatch(counts -> isAtMost(counts, otherCounts)));
+    }
+
+    private static boolean isAtMost(byte[] counts, byte[] bounds) {
+        return counts.length <= bounds.length
+                && IntStream.range(0, counts.length).allMatch(depth -> counts[depth] <= bounds[depth]);
+    }
+
+    private static byte[] trimZeros(byte[] counts) {
+        int length = counts.length;
+        while (length > 0 && counts[length - 1] == 0) {
+            length--;
+        }
+        return Arrays.copyOf(counts, length);
+    }
+}

@@ -1,0 +1,20 @@
+package net.redwater.netdb.core.runtime;
+
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+
+/** The host's services for one router. In production {@code random} is cryptographically secure. */
+public record Environment(
+        Clock clock,
+        Scheduler scheduler,
+        RandomGenerator random,
+        CryptoSuite crypto,
+        Transport transport,
+        Storage storage,
+        Metrics metrics) {
+    public byte[] generateRandomBytes(int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,35 @@
+package net.redwater.netdb.core.runtime;
+
+import java.util.function.BiConsumer;
+
+/** Durable key-value tables. Writes to one table are applied in the order of their calls. */
+public interface Storage {
+    /** The tables of one router. Their names are part of the stored format. */
+    enum Table {
+        /** The records that a floodfill holds. */
+        RECORDS,
+        /** The highest version that each identity has seen or published, under keyed hashes (R2). */
+        VERSIONS,
+        /** The floodfill table. */
+        MEMBERSHIP,
+        /** Small values under ASCII names, such as the first hops. */
+        ROUTER_STATE
+    }
+
+    /** Receives the outcome of a write on the router's thread. */
+    @FunctionalInterface
+    interface WriteCallback {
+        WriteCallback NONE = durable -> {};
+
+        /** {@code durable} is true after a successful fsync, and false if the write failed or was refused. */
+        void handleCompletion(boolean durable);
+    }
+
+    /** Passes every key and value of {@code table} to {@code visitor}. Blocks, so it is called only during startup. */
+    void load(Table table, BiConsumer<byte[], byte[]> visitor);
+
+    void put(Table table, byte[] key, byte[] value, WriteCallback callback);
+
+    /** Removes {@code key}. A crash may undo the removal. */
+    void delete(Table table, byte[] key);
+}

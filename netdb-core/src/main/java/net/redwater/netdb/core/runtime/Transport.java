@@ -1,0 +1,12 @@
+package net.redwater.netdb.core.runtime;
+
+import net.redwater.netdb.core.wire.Endpoint;
+
+/** Unreliable, unordered datagram delivery. */
+@FunctionalInterface
+public interface Transport {
+    /** The UDP payload that fits the minimum IPv6 MTU. */
+    int MAX_DATAGRAM_BYTES = 1232;
+
+    void send(Endpoint destination, byte[] datagram);
+}

@@ -1,0 +1,14 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.List;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.record.RecordKey;
+
+/** A built tunnel, as the identity that owns it sees it. */
+public interface Tunnel extends Channel {
+    /** Returns the smoothed round-trip time to the last relay. */
+    long getRoundTripMillis();
+
+    /** Returns the relays' router keys, first hop first. */
+    List<RecordKey> getRelayKeys();
+}

@@ -1,0 +1,18 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.List;
+import net.redwater.netdb.core.runtime.Cancellable;
+
+/** The tunnels of one client identity or service, shared with no other (R12). */
+public interface TunnelPool {
+    /** Returns the tunnels that are ready, in the order in which to try them. */
+    List<Tunnel> getTunnels();
+
+    /**
+     * Declares that an operation needs tunnels, until the result is cancelled. Meanwhile {@code listener} runs whenever
+     * a tunnel becomes ready; it may cancel the demand. An on-demand pool builds tunnels only while there is demand.
+     */
+    Cancellable addDemand(Runnable listener);
+
+    void close();
+}

@@ -1,0 +1,51 @@
+package net.redwater.netdb.core.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/** The first byte of every datagram. */
+public enum DatagramType {
+    QUERY(1),
+    REPLY(2),
+    PULL(3),
+    ATTACHMENT(4),
+    UPLOAD_REQUEST(5),
+    UPLOAD(6),
+
+    BUILD_REQUEST(16),
+    BUILD_REPLY(17),
+    CELL(18),
+    LINK_ACK(19);
+
+    private static final @Nullable DatagramType[] BY_CODE = new DatagramType[256];
+
+    static {
+        for (DatagramType type : values()) {
+            BY_CODE[type.code] = type;
+        }
+    }
+
+    private final int code;
+
+    DatagramType(int code) {
+        this.code = code;
+    }
+
+    /** Returns the type of {@code datagram}, or throws {@link MalformedMessageException}. */
+    public static DatagramType of(byte[] datagram) {
+        int code = new ByteReader(datagram).readU8();
+        DatagramType type = BY_CODE[code];
+        if (type == null) {
+            throw new MalformedMessageException("unknown datagram type " + code);
+        }
+        return type;
+    }
+
+    public int getCode() {
+        return code;
+    }
+
+    /** Returns whether this type travels on the links of a tunnel; all other types belong to exchanges. */
+    public boolean isTunnelTraffic() {
+        return code >= BUILD_REQUEST.code;
+    }
+}

@@ -1,0 +1,73 @@
+package net.redwater.netdb.core.wire;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+
+/** A UDP address. The two longs hold an IPv6 address; IPv4 addresses are IPv4-mapped. */
+public record Endpoint(long addressHigh, long addressLow, int port) {
+    private static final long IPV4_MAPPED_PREFIX = 0xffffL << Integer.SIZE;
+
+    public Endpoint {
+        if (port < 0 || port > 0xffff) {
+            throw new IllegalArgumentException("port is " + port + ", expected 0 to 65535");
+        }
+    }
+
+    public static Endpoint ofIpv4(int address, int port) {
+        return new Endpoint(0, IPV4_MAPPED_PREFIX | Integer.toUnsignedLong(address), port);
+    }
+
+    /** Converts a resolved socket address. */
+    public static Endpoint of(InetSocketAddress socketAddress) {
+        ByteBuffer address = ByteBuffer.wrap(socketAddress.getAddress().getAddress());
+        return address.remaining() == Integer.BYTES
+                ? ofIpv4(address.getInt(), socketAddress.getPort())
+                : new Endpoint(address.getLong(), address.getLong(), socketAddress.getPort());
+    }
+
+    public static Endpoint read(ByteReader reader) {
+        int family = reader.readU8();
+        return switch (family) {
+            case 4 -> ofIpv4((int) reader.readU32(), reader.readU16());
+            case 6 -> new Endpoint(reader.readLong(), reader.readLong(), reader.readU16());
+            default -> throw new MalformedMessageException("address family is " + family + ", expected 4 or 6");
+        };
+    }
+
+    public void write(ByteWriter writer) {
+        writeAddress(writer.writeU8(isIpv4() ? 4 : 6)).writeU16(port);
+    }
+
+    public boolean isIpv4() {
+        return addressHigh == 0 && addressLow >>> Integer.SIZE == 0xffff;
+    }
+
+    /** Returns the /16 of an IPv4 address or the /32 of an IPv6 address: what one operator is assumed to control. */
+    public long getAddressPrefix() {
+        return isIpv4() ? addressLow >>> Short.SIZE : addressHigh >>> Integer.SIZE;
+    }
+
+    public InetSocketAddress toSocketAddress() {
+        try {
+            return new InetSocketAddress(
+                    InetAddress.getByAddress(writeAddress(new ByteWriter(4)).toByteArray()), port);
+        } catch (UnknownHostException exception) {
+            throw new AssertionError("an address has 4 or 16 bytes", exception);
+        }
+    }
+
+    /** Returns {@code HOST:PORT}, with an IPv6 host in brackets. */
+    @Override
+    public String toString() {
+        String host = toSocketAddress().getAddress().getHostAddress();
+        return (isIpv4() ? host : "[" + host + "]") + ":" + port;
+    }
+
+    private ByteWriter writeAddress(ByteWriter writer) {
+        return isIpv4()
+                ? writer.writeU32(addressLow & 0xffffffffL)
+                : writer.writeLong(addressHigh).writeLong(addressLow);
+    }
+}

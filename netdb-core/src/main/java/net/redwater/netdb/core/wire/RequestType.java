@@ -1,0 +1,51 @@
+package net.redwater.netdb.core.wire;
+
+import java.util.List;
+
+/** The first byte of every request payload, which selects the handler on the floodfill. */
+public enum RequestType {
+    // Directory: 1 to 15.
+    LOOKUP(1),
+    STORE(2),
+    FLOOD(3),
+    RECONCILE(4),
+    FETCH(5),
+
+// Membership: 16 to 31.
+
+// Presence: 32 to 47.
+;
+
+    private static final List<RequestType> VALUES = List.of(values());
+
+    private final int code;
+
+    RequestType(int code) {
+        this.code = code;
+    }
+
+    /** Returns the type of {@code payload}, or throws {@link MalformedMessageException}. */
+    public static RequestType of(byte[] payload) {
+        int code = new ByteReader(payload).readU8();
+        for (RequestType type : VALUES) {
+            if (type.code == code) {
+                return type;
+            }
+        }
+        throw new MalformedMessageException("unknown request type " + code);
+    }
+
+    /** Returns a reader positioned after the type byte of {@code payload}. */
+    public static ByteReader createReader(byte[] payload) {
+        return new ByteReader(payload).skip(1);
+    }
+
+    /** Returns a writer that holds this type's byte. */
+    public ByteWriter createWriter() {
+        return new ByteWriter().writeU8(code);
+    }
+
+    public int getCode() {
+        return code;
+    }
+}
