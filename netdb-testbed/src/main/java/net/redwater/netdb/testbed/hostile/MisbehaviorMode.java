@@ -1,0 +1,35 @@
+package net.redwater.netdb.testbed.hostile;
+
+import java.util.EnumSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * How a hostile router treats directory requests or tunnel traffic. A relay cannot read what it carries, so each mode
+ * maps to the nearest attack on opaque datagrams.
+ */
+public enum MisbehaviorMode {
+    /** A floodfill never replies. A relay discards all tunnel datagrams. */
+    DROP,
+    /** The request or tunnel datagram is delayed by 5 to 30 seconds. */
+    STALL,
+    /** A floodfill confirms stores without storing. A relay accepts tunnels and acknowledges cells, but forwards none. */
+    ACK_AND_DROP,
+    /** A floodfill confirms stores but serves the oldest version that it has. A relay replays earlier datagrams. */
+    STALE,
+    /** A floodfill stores honestly but denies having any record. A relay behaves as in {@link #ACK_AND_DROP}. */
+    NOT_FOUND,
+    /** A floodfill serves forged records and version claims. A relay alters the datagrams that it forwards. */
+    FORGE,
+    /** A floodfill refuses every request as overloaded. A relay discards half of the tunnel datagrams. */
+    BUSY,
+    /** One of the other modes, chosen at random for each request or datagram. */
+    MIXED;
+
+    private static final MisbehaviorMode[] CONCRETE_MODES =
+            EnumSet.complementOf(EnumSet.of(MIXED)).toArray(MisbehaviorMode[]::new);
+
+    /** Returns the mode to apply to one request or datagram, which is never {@link #MIXED}. */
+    MisbehaviorMode selectConcreteMode(RandomGenerator random) {
+        return this == MIXED ? CONCRETE_MODES[random.nextInt(CONCRETE_MODES.length)] : this;
+    }
+}
