@@ -1,0 +1,52 @@
+package net.redwater.netdb.router.toml;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/**
+ * Reads a TOML document through a mapping function. The keys that the function asks for are the schema: any other
+ * key is refused afterwards, so a misspelled setting never silently keeps its default.
+ */
+public final class TomlFile {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private TomlFile() {}
+
+    /**
+     * Reads a UTF-8 file, with or without a byte order mark.
+     *
+     * @throws ConfigurationException for invalid syntax, a bad value, or a missing or unknown key
+     */
+    public static <T> T read(Path file, Function<TomlSection, T> mapper) throws IOException {
+        try {
+            return parse(file.toString(), Files.readString(file), mapper);
+        } catch (CharacterCodingException e) {
+            throw new ConfigurationException(file + ": not valid UTF-8; save the file with the UTF-8 encoding", e);
+        }
+    }
+
+    /** Like {@link #read}, for text in memory; {@code sourceName} starts each error message. */
+    public static <T> T parse(String sourceName, String text, Function<TomlSection, T> mapper) {
+        Location location = new Location(sourceName, 0, "");
+        TomlParseResult document = Toml.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+        if (document.hasErrors()) {
+            TomlParseError error = document.errors().get(0);
+            throw location.withLine(error.position().line()).createError("invalid TOML: " + error.getMessage());
+        }
+        TomlSection root = new TomlSection(document, location);
+        T result = mapper.apply(root);
+        root.rejectUnknownKeys();
+        return result;
+    }
+
+    /** Returns {@code text} as a TOML string literal, for code that writes files. */
+    public static String quoteString(String text) {
+        return "\"" + Toml.tomlEscape(text) + "\"";
+    }
+}
