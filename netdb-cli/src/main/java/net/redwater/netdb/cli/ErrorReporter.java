@@ -1,0 +1,76 @@
+package net.redwater.netdb.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * Converts exceptions to one line on stderr and an exit code. With {@code --json} a failed result is printed to stdout
+ * as well, so that a script always has a document to parse.
+ */
+final class ErrorReporter {
+    private ErrorReporter() {}
+
+    static int reportUsageError(ParameterException exception, String[] arguments) {
+        CommandLine command = exception.getCommandLine();
+        printError(command, List.of(arguments), "REJECTED", describeException(exception));
+        UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+        command.getErr().println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+        return ExitCodes.BAD_INPUT;
+    }
+
+    static int reportExecutionError(Exception exception, CommandLine command, ParseResult parseResult) {
+        if (exception instanceof UnavailableException) {
+            printError(command, parseResult.originalArgs(), "UNAVAILABLE", describeException(exception));
+            return ExitCodes.UNAVAILABLE;
+        }
+        if (exception instanceof IllegalArgumentException
+                || exception instanceof IOException
+                || exception instanceof UncheckedIOException) {
+            printError(command, parseResult.originalArgs(), "REJECTED", describeException(exception));
+            return ExitCodes.BAD_INPUT;
+        }
+        exception.printStackTrace(command.getErr());
+        return ExitCodes.INTERNAL_ERROR;
+    }
+
+    private static void printError(CommandLine command, List<String> arguments, String status, String message) {
+        command.getErr()
+                .println(command.getCommandSpec().qualifiedName() + ": " + Output.escapeControlCharacters(message));
+        if (arguments.contains(Output.JSON_OPTION)) {
+            command.getOut()
+                    .println(JsonNodeFactory.instance
+                            .objectNode()
+                            .put("status", status)
+                            .put("confirmed", false)
+                            .put("message", message));
+        }
+    }
+
+    /** The messages of the common file system exceptions consist of the path alone. */
+    private static String describeException(Exception exception) {
+        if (exception instanceof UncheckedIOException && exception.getCause() instanceof IOException cause) {
+            return describeException(cause);
+        }
+        String message = Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+        if (exception instanceof NoSuchFileException) {
+            return message + ": no such file or directory";
+        }
+        if (exception instanceof FileAlreadyExistsException) {
+            return message + ": already exists, and is not overwritten";
+        }
+        if (exception instanceof AccessDeniedException) {
+            return message + ": permission denied";
+        }
+        return message;
+    }
+}

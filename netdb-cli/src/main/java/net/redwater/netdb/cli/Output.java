@@ -1,0 +1,38 @@
+package net.redwater.netdb.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Mixin with the {@code --json} option and the output streams of a command. */
+final class Output {
+    static final String JSON_OPTION = "--json";
+
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}]");
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
+    @Option(names = JSON_OPTION, order = 100, description = "Print each result as one line of JSON.")
+    private boolean json;
+
+    /** Prints {@code document} with {@code --json}, and otherwise {@code text}. */
+    void printResult(JsonNode document, String text) {
+        spec.commandLine().getOut().println(json ? document.toString() : text);
+    }
+
+    void printProgress(String message) {
+        spec.commandLine().getErr().println(message);
+    }
+
+    /** Makes text from a record or a file safe to print: a terminal would execute its escape sequences. */
+    static String escapeControlCharacters(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        String.format("\\u%04x", match.group().codePointAt(0))));
+    }
+}
