@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  * One request to several floodfills. The response is sent once every rule holds and the attachments have arrived, once
  * every target has replied, or on timeout. Without rules, it waits for every target.
  *
- * @param attachmentLimit how many of the offered attachments to fetch, from the first responders that offer one
- * @param upload a blob that targets may ask for
+ * @param attachmentLimit how many of the offered attachments to fetch, from the first responders that offer one;
+ *     the last relay of a tunnel fetches at most 4
+ * @param upload a blob that targets may ask for; all targets share its key, so one of them could replace it
  * @param uploadToAll whether every target that asks gets the upload at once, instead of one target at a time
  * @param timeoutMillis how long the fan-out waits for replies, not counting the tunnel's round trip
  */
@@ -22,7 +23,7 @@ public record Request(
         int timeoutMillis) {
     public static final int MAX_TARGETS = Integer.SIZE;
     public static final int MAX_RULES = 32;
-    public static final int MAX_ATTACHMENTS = 4;
+    public static final int MAX_ATTACHMENTS = MAX_TARGETS;
     public static final int MAX_TIMEOUT_MILLIS = 3000;
 
     /** The largest payload of a query or a reply. */
@@ -30,6 +31,20 @@ public record Request(
 
     /** The largest attachment or upload. */
     public static final int MAX_BLOB_BYTES = 6144;
+
+    /** Throws {@link IllegalArgumentException} if a count or a size is out of range. */
+    public Request {
+        requireInRange("target count", targets.size(), 0, MAX_TARGETS);
+        requireInRange("rule count", rules.size(), 0, MAX_RULES);
+        requireInRange("attachmentLimit", attachmentLimit, 0, MAX_ATTACHMENTS);
+        requireInRange("upload length", upload == null ? 0 : upload.length, 0, MAX_BLOB_BYTES);
+        requireInRange("timeoutMillis", timeoutMillis, 1, MAX_TIMEOUT_MILLIS);
+        for (Target target : targets) {
+            requireInRange("payload length", target.payload().length, 1, MAX_PAYLOAD_BYTES);
+        }
+        targets = List.copyOf(targets);
+        rules = List.copyOf(rules);
+    }
 
     /** A floodfill and its plaintext query. A {@code spare} is asked only if other targets are late or refuse. */
     public record Target(Contact floodfill, byte[] payload, boolean spare) {}
@@ -40,5 +55,11 @@ public record Request(
     /** Creates a request to one floodfill that fetches its attachment, if it offers one. */
     public static Request createSingle(Contact floodfill, byte[] payload, int timeoutMillis) {
         return new Request(List.of(new Target(floodfill, payload, false)), List.of(), 1, null, false, timeoutMillis);
+    }
+
+    static void requireInRange(String name, int value, int minValue, int maxValue) {
+        if (value < minValue || value > maxValue) {
+            throw new IllegalArgumentException(name + " is " + value + ", expected " + minValue + " to " + maxValue);
+        }
     }
 }

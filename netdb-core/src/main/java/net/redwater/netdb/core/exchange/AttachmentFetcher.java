@@ -1,0 +1,114 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls attachments for one fan-out from the first targets that offer one. The fastest target usually completes this
+ * second round trip before the quorum's slowest completes its first.
+ */
+final class AttachmentFetcher {
+    /** How many late pulls may be replaced. It bounds the memory that partial attachments take. */
+    private static final int MAX_HEDGED_PULLS = 4;
+
+    private final Transport transport;
+    private final int attachmentLimit;
+    private final FanOutTiming timing;
+    private final List<Offer> offers = new ArrayList<>();
+    private int fetchedCount;
+    private long nextDeadlineMillis = FanOutTiming.NEVER;
+
+    private static final class Offer {
+        final SentQuery query;
+        final long token;
+        final BlobAssembler assembler = new BlobAssembler();
+        int pullCount;
+        long pulledAtMillis;
+        byte @Nullable [] attachment;
+
+        Offer(SentQuery query, long token) {
+            this.query = query;
+            this.token = token;
+        }
+    }
+
+    AttachmentFetcher(Transport transport, int attachmentLimit, FanOutTiming timing) {
+        this.transport = transport;
+        this.attachmentLimit = attachmentLimit;
+        this.timing = timing;
+    }
+
+    void addOffer(SentQuery query, long token) {
+        if (offers.size() < attachmentLimit + MAX_HEDGED_PULLS) {
+            offers.add(new Offer(query, token));
+        }
+    }
+
+    void addFragment(int targetIndex, BlobFragment fragment) {
+        Offer offer = findOffer(targetIndex);
+        if (offer == null || offer.pullCount == 0 || fetchedCount == attachmentLimit) {
+            return;
+        }
+        byte[] attachment = offer.assembler.addFragment(fragment);
+        if (attachment != null) {
+            offer.attachment = attachment;
+            fetchedCount++;
+        }
+    }
+
+    /** Keeps one timely pull in flight for each missing attachment, and retransmits the late ones. */
+    void sendDuePulls(long nowMillis) {
+        nextDeadlineMillis = FanOutTiming.NEVER;
+        int missingCount = attachmentLimit - fetchedCount;
+        for (int index = 0; index < offers.size() && missingCount > 0; index++) {
+            Offer offer = offers.get(index);
+            if (offer.attachment != null) {
+                continue;
+            }
+            if (offer.pullCount == 0 || nowMillis >= offer.pulledAtMillis + timing.retransmitDelayMillis()) {
+                if (offer.pullCount == FragmentRequest.MAX_COUNT_PER_BLOB) {
+                    continue;
+                }
+                sendPull(offer, nowMillis);
+            }
+            boolean timely = offer.pullCount == 1 && nowMillis < offer.pulledAtMillis + timing.hedgeDelayMillis();
+            long delayMillis = timely ? timing.hedgeDelayMillis() : timing.retransmitDelayMillis();
+            nextDeadlineMillis = Math.min(nextDeadlineMillis, offer.pulledAtMillis + delayMillis);
+            missingCount -= timely ? 1 : 0;
+        }
+    }
+
+    /** Returns whether the last {@link #sendDuePulls} left no pull to wait for. */
+    boolean isIdle() {
+        return nextDeadlineMillis == FanOutTiming.NEVER;
+    }
+
+    long getNextDeadlineMillis() {
+        return nextDeadlineMillis;
+    }
+
+    byte @Nullable [] findAttachment(int targetIndex) {
+        Offer offer = findOffer(targetIndex);
+        return offer == null ? null : offer.attachment;
+    }
+
+    private @Nullable Offer findOffer(int targetIndex) {
+        for (Offer offer : offers) {
+            if (offer.query.targetIndex() == targetIndex) {
+                return offer;
+            }
+        }
+        return null;
+    }
+
+    private void sendPull(Offer offer, long nowMillis) {
+        offer.pullCount++;
+        offer.pulledAtMillis = nowMillis;
+        FragmentRequest pull =
+                new FragmentRequest(offer.query.getQueryId(), offer.token, offer.assembler.getMissingMask());
+        transport.send(offer.query.endpoint(), pull.encode(DatagramType.PULL));
+    }
+}

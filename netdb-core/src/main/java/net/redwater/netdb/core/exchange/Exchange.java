@@ -1,0 +1,103 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/** One router's part in exchanges: as origin, as last relay and as responder. See docs/protocol/exchange.md. */
+public final class Exchange {
+    static final int MAX_RELAYED_REQUESTS = 1024;
+    static final int MAX_RELAYED_ATTACHMENTS = 4;
+
+    private final Environment environment;
+    private final byte[] prologue;
+    private final LongFunction<@Nullable Endpoint> floodfillResolver;
+    private final FanOutDispatcher dispatcher;
+    private final QueryServer server;
+    private int relayedRequestCount;
+
+    /** {@code floodfillResolver} returns the endpoint of the floodfill at a position, or null if there is none. */
+    public Exchange(
+            Environment environment,
+            NetworkParameters parameters,
+            RouterIdentity identity,
+            LongFunction<@Nullable Endpoint> floodfillResolver) {
+        this.environment = environment;
+        this.floodfillResolver = floodfillResolver;
+        prologue = new ByteWriter(Long.BYTES).writeLong(parameters.networkId()).toByteArray();
+        dispatcher = new FanOutDispatcher(environment);
+        server = new QueryServer(environment, prologue, identity.encryptionKeyPair());
+    }
+
+    /** Sets the handler of {@code type}. Queries of a type without a handler are dropped. */
+    public void register(RequestType type, RequestHandler handler) {
+        server.register(type, handler);
+    }
+
+    /** Returns the channel that sends from this router's own address, which its targets therefore learn (R11). */
+    public Channel getDirectChannel() {
+        return this::sendDirect;
+    }
+
+    /** Encrypts {@code request} under a fresh ephemeral key, for the last relay of a tunnel to execute. */
+    public SealedRequest seal(Request request) {
+        return new SealedRequest(environment, prologue, request);
+    }
+
+    /**
+     * Executes a request as the last relay of a tunnel. {@code responseConsumer} runs exactly once, after this call has
+     * returned. A relay that is at its limit of concurrent requests responds with no replies.
+     *
+     * @throws MalformedMessageException if {@code encodedRequest} is not an output of {@link SealedRequest#encode}
+     */
+    public void relay(byte[] encodedRequest, Consumer<byte[]> responseConsumer) {
+        FanOutPlan plan = FanOutPlan.decode(encodedRequest).limitAttachments(MAX_RELAYED_ATTACHMENTS);
+        boolean admitted = relayedRequestCount < MAX_RELAYED_REQUESTS;
+        relayedRequestCount++;
+        FanOut fanOut = new FanOut(
+                environment,
+                dispatcher,
+                plan,
+                index -> admitted
+                        ? floodfillResolver.apply(plan.targets().get(index).position())
+                        : null,
+                result -> {
+                    relayedRequestCount--;
+                    responseConsumer.accept(result.encode());
+                });
+        fanOut.start();
+    }
+
+    /** Handles a whole datagram whose first byte is {@code type}, or throws {@link MalformedMessageException}. */
+    public void handleDatagram(Endpoint source, DatagramType type, byte[] datagram) {
+        switch (type) {
+            case QUERY -> server.handleQuery(source, QueryDatagram.decode(datagram));
+            case PULL -> server.handlePull(source, FragmentRequest.decode(datagram));
+            case UPLOAD -> server.handleUpload(source, BlobFragment.decode(datagram));
+            case REPLY -> dispatcher.handleReply(source, ReplyDatagram.decode(datagram));
+            case ATTACHMENT -> dispatcher.handleAttachment(source, BlobFragment.decode(datagram));
+            case UPLOAD_REQUEST -> dispatcher.handleUploadRequest(source, FragmentRequest.decode(datagram));
+            default -> throw new IllegalArgumentException("type " + type + " does not belong to an exchange");
+        }
+    }
+
+    private Cancellable sendDirect(Request request, Consumer<Response> callback) {
+        SealedRequest sealedRequest = seal(request);
+        FanOut fanOut = new FanOut(
+                environment,
+                dispatcher,
+                sealedRequest.getPlan(),
+                index -> request.targets().get(index).floodfill().endpoint(),
+                result -> callback.accept(sealedRequest.openResult(result)));
+        fanOut.start();
+        return fanOut;
+    }
+}

@@ -1,0 +1,192 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one sealed request: sends its queries, collects replies and attachments, and serves its upload. It holds no
+ * key, so the same code runs at the origin of a direct request and on the last relay of a tunnel. Every input updates
+ * the state and calls {@link #advanceState}, which sends what is due and keeps one timer for the earliest deadline.
+ */
+final class FanOut implements Cancellable {
+    /** A timeout that is noticed this late means that the router itself was paused, not that the targets are silent. */
+    private static final long MAX_TIMER_LAG_MILLIS = 500;
+
+    private final Environment environment;
+    private final FanOutDispatcher dispatcher;
+    private final FanOutPlan plan;
+    private final Consumer<FanOutResult> callback;
+    private final @Nullable Endpoint[] endpoints;
+    private final @Nullable SentQuery[] queries;
+    private final QuerySchedule schedule;
+    private final AttachmentFetcher attachments;
+    private final @Nullable UploadSender uploads;
+    private final List<FanOutResult.SealedReply> replies = new ArrayList<>();
+    private final long timeoutAtMillis;
+
+    private Cancellable timer = Cancellable.NONE;
+    private long timerAtMillis = FanOutTiming.NEVER;
+    private boolean finished;
+
+    /** {@code endpointResolver} maps a target's index to its endpoint, or to null if it must not be queried. */
+    FanOut(
+            Environment environment,
+            FanOutDispatcher dispatcher,
+            FanOutPlan plan,
+            IntFunction<@Nullable Endpoint> endpointResolver,
+            Consumer<FanOutResult> callback) {
+        this.environment = environment;
+        this.dispatcher = dispatcher;
+        this.plan = plan;
+        this.callback = callback;
+        int targetCount = plan.targets().size();
+        endpoints = new Endpoint[targetCount];
+        queries = new SentQuery[targetCount];
+        int resolvedMask = 0;
+        for (int index = 0; index < targetCount; index++) {
+            endpoints[index] = endpointResolver.apply(index);
+            resolvedMask |= endpoints[index] == null ? 0 : 1 << index;
+        }
+        long nowMillis = environment.clock().getMonotonicMillis();
+        FanOutTiming timing =
+                FanOutTiming.create(dispatcher.getDelayEstimator().getHedgeDelayMillis(), plan.timeoutMillis());
+        schedule = new QuerySchedule(plan, resolvedMask, timing, nowMillis);
+        attachments = new AttachmentFetcher(environment.transport(), plan.attachmentLimit(), timing);
+        uploads = plan.upload() == null
+                ? null
+                : new UploadSender(environment.transport(), plan.upload(), plan.uploadToAll(), targetCount);
+        timeoutAtMillis = nowMillis + plan.timeoutMillis();
+    }
+
+    void start() {
+        if (schedule.isComplete()) {
+            // There is no target to query, but the callback must not run before the caller returns.
+            timer = environment.scheduler().schedule(0, this::advanceState);
+        } else {
+            advanceState();
+        }
+    }
+
+    @Override
+    public void cancel() {
+        if (finished) {
+            return;
+        }
+        finished = true;
+        timer.cancel();
+        for (SentQuery query : queries) {
+            if (query != null) {
+                dispatcher.removeQuery(query);
+            }
+        }
+    }
+
+    void handleReply(SentQuery query, ReplyDatagram reply) {
+        // One reply of an invalid size would make the origin reject the whole response.
+        int payloadLength = reply.ciphertext().length - CryptoSuite.TAG_BYTES;
+        int maxLength = query.datagram().getMaxReplyPayloadBytes();
+        if (payloadLength < 0 || payloadLength > maxLength) {
+            throw new MalformedMessageException(
+                    "reply payload length is " + payloadLength + ", expected 0 to " + maxLength);
+        }
+        if (!schedule.recordReply(query.getTargetBit(), reply.refused())) {
+            return;
+        }
+        replies.add(new FanOutResult.SealedReply(query.targetIndex(), reply.nonce(), reply.ciphertext(), null));
+        if (reply.hasAttachment()) {
+            attachments.addOffer(query, reply.nonce());
+        }
+        if (uploads != null) {
+            // This reply waited for a flood and a disk write, so it is no sample of the round trip.
+            uploads.removeRequest(query.targetIndex());
+        } else {
+            dispatcher.getDelayEstimator().addSample(environment.clock().getMonotonicMillis() - query.sentAtMillis());
+        }
+        advanceState();
+    }
+
+    void handleAttachment(SentQuery query, BlobFragment fragment) {
+        attachments.addFragment(query.targetIndex(), fragment);
+        advanceState();
+    }
+
+    void handleUploadRequest(SentQuery query, FragmentRequest request) {
+        if (uploads != null && !schedule.hasReplied(query.getTargetBit())) {
+            uploads.addRequest(query, request);
+            advanceState();
+        }
+    }
+
+    private void handleTimer() {
+        timerAtMillis = FanOutTiming.NEVER;
+        advanceState();
+    }
+
+    private void advanceState() {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        boolean repliesComplete = schedule.isComplete();
+        if (nowMillis >= timeoutAtMillis) {
+            deliverResult(!repliesComplete
+                    && schedule.getSentCount() == queries.length
+                    && nowMillis - timeoutAtMillis <= MAX_TIMER_LAG_MILLIS);
+            return;
+        }
+        attachments.sendDuePulls(nowMillis);
+        if (repliesComplete && attachments.isIdle()) {
+            deliverResult(false);
+            return;
+        }
+        long deadlineMillis = Math.min(timeoutAtMillis, attachments.getNextDeadlineMillis());
+        if (!repliesComplete) {
+            for (int dueMask = schedule.pollDueTargets(nowMillis); dueMask != 0; dueMask &= dueMask - 1) {
+                sendQuery(Integer.numberOfTrailingZeros(dueMask), nowMillis);
+            }
+            deadlineMillis = Math.min(deadlineMillis, schedule.getNextDeadlineMillis());
+        }
+        if (uploads != null) {
+            uploads.sendDueUploads(nowMillis);
+            deadlineMillis = Math.min(deadlineMillis, uploads.getNextDeadlineMillis());
+        }
+        // An earlier timer stays, because most fan-outs finish before it fires.
+        if (deadlineMillis < timerAtMillis) {
+            timer.cancel();
+            timerAtMillis = deadlineMillis;
+            timer = environment.scheduler().schedule(deadlineMillis - nowMillis, this::handleTimer);
+        }
+    }
+
+    private void sendQuery(int targetIndex, long nowMillis) {
+        SentQuery previousQuery = queries[targetIndex];
+        if (previousQuery != null) {
+            dispatcher.retransmitQuery(previousQuery);
+            return;
+        }
+        QueryDatagram datagram = new QueryDatagram(
+                dispatcher.generateQueryId(),
+                plan.ephemeralKey(),
+                plan.targets().get(targetIndex).ciphertext());
+        SentQuery query =
+                new SentQuery(this, targetIndex, Objects.requireNonNull(endpoints[targetIndex]), datagram, nowMillis);
+        queries[targetIndex] = query;
+        dispatcher.sendQuery(query);
+    }
+
+    private void deliverResult(boolean timedOut) {
+        cancel();
+        replies.replaceAll(reply -> new FanOutResult.SealedReply(
+                reply.targetIndex(),
+                reply.nonce(),
+                reply.ciphertext(),
+                attachments.findAttachment(reply.targetIndex())));
+        callback.accept(new FanOutResult(replies, timedOut));
+    }
+}

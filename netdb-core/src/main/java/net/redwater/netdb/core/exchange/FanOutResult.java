@@ -1,0 +1,69 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** The replies that a fan-out collected, in order of arrival. Only the origin can tell whether they are authentic. */
+record FanOutResult(List<SealedReply> replies, boolean timedOut) {
+    private static final int HAS_ATTACHMENT_FLAG = 0x20;
+    private static final int TARGET_INDEX_MASK = 0x1f;
+    private static final int MAX_REPLY_HEADER_BYTES = 1 + Long.BYTES + 2 * Varints.MAX_BYTES;
+
+    record SealedReply(int targetIndex, long nonce, byte[] ciphertext, byte @Nullable [] attachment) {}
+
+    static FanOutResult decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        boolean timedOut = reader.readBoolean();
+        List<SealedReply> replies = new ArrayList<>();
+        int seenMask = 0;
+        while (reader.getRemaining() > 0) {
+            int header = reader.readBoundedU8("reply header", HAS_ATTACHMENT_FLAG | TARGET_INDEX_MASK);
+            int targetIndex = header & TARGET_INDEX_MASK;
+            // A repeated reply would count twice toward a quorum.
+            if ((seenMask & (1 << targetIndex)) != 0) {
+                throw new MalformedMessageException("target index " + targetIndex + " is repeated");
+            }
+            seenMask |= 1 << targetIndex;
+            replies.add(new SealedReply(
+                    targetIndex,
+                    reader.readLong(),
+                    Varints.readCiphertext(reader, Request.MAX_PAYLOAD_BYTES),
+                    (header & HAS_ATTACHMENT_FLAG) == 0
+                            ? null
+                            : Varints.readCiphertext(reader, Request.MAX_BLOB_BYTES)));
+        }
+        return new FanOutResult(replies, timedOut);
+    }
+
+    /** Encodes at most {@link SealedRequest#MAX_RESPONSE_BYTES}, omitting attachments first and then replies. */
+    byte[] encode() {
+        int freeBytes = SealedRequest.MAX_RESPONSE_BYTES - 1;
+        int replyCount = 0;
+        for (SealedReply reply : replies) {
+            int replyBytes = MAX_REPLY_HEADER_BYTES + reply.ciphertext().length;
+            if (replyBytes > freeBytes) {
+                break;
+            }
+            freeBytes -= replyBytes;
+            replyCount++;
+        }
+        ByteWriter writer = new ByteWriter(512).writeBoolean(timedOut && replyCount == replies.size());
+        for (SealedReply reply : replies.subList(0, replyCount)) {
+            byte[] attachment = reply.attachment();
+            if (attachment != null && attachment.length > freeBytes) {
+                attachment = null;
+            }
+            writer.writeU8(reply.targetIndex() | (attachment == null ? 0 : HAS_ATTACHMENT_FLAG));
+            Varints.writeCiphertext(writer.writeLong(reply.nonce()), reply.ciphertext());
+            if (attachment != null) {
+                Varints.writeCiphertext(writer, attachment);
+                freeBytes -= attachment.length;
+            }
+        }
+        return writer.toByteArray();
+    }
+}

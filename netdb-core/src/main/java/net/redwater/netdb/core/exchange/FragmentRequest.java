@@ -1,0 +1,45 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.Arrays;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+
+/** A PULL or an UPLOAD_REQUEST: asks for fragment i of a blob if bit i of {@code fragmentMask} is set. */
+record FragmentRequest(int queryId, long token, int fragmentMask) {
+    static final int BYTES = 1 + Integer.BYTES + Long.BYTES + 1;
+
+    /** How many requests for one blob its holder serves, which bounds what replayed requests can cost. */
+    static final int MAX_COUNT_PER_BLOB = 3;
+
+    static FragmentRequest decode(byte[] datagram) {
+        ByteReader reader = new ByteReader(datagram).skip(1);
+        FragmentRequest request = new FragmentRequest((int) reader.readU32(), reader.readLong(), reader.readU8());
+        reader.requireEnd();
+        return request;
+    }
+
+    byte[] encode(DatagramType type) {
+        return new ByteWriter(BYTES)
+                .writeU8(type.getCode())
+                .writeU32(Integer.toUnsignedLong(queryId))
+                .writeLong(token)
+                .writeU8(fragmentMask)
+                .toByteArray();
+    }
+
+    /** Sends the requested fragments of {@code blob} as datagrams of {@code type}. */
+    void sendFragments(Transport transport, Endpoint destination, DatagramType type, byte[] blob) {
+        int count = BlobFragment.countFragments(blob.length);
+        for (int index = 0; index < count; index++) {
+            if ((fragmentMask & (1 << index)) != 0) {
+                int offset = index * BlobFragment.MAX_DATA_BYTES;
+                byte[] data =
+                        Arrays.copyOfRange(blob, offset, Math.min(blob.length, offset + BlobFragment.MAX_DATA_BYTES));
+                transport.send(destination, new BlobFragment(queryId, token, index, count, data).encode(type));
+            }
+        }
+    }
+}

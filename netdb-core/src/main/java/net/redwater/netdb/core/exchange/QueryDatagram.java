@@ -1,0 +1,34 @@
+package net.redwater.netdb.core.exchange;
+
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.DatagramType;
+
+/** A QUERY. {@code queryId} is random for each target, so that one target cannot spoof the reply of another. */
+record QueryDatagram(int queryId, byte[] ephemeralKey, byte[] ciphertext) {
+    private static final int HEADER_BYTES = 1 + Integer.BYTES + CryptoSuite.KEY_BYTES;
+    private static final int MAX_AMPLIFICATION = 3;
+
+    static QueryDatagram decode(byte[] datagram) {
+        ByteReader reader = new ByteReader(datagram).skip(1);
+        return new QueryDatagram(
+                (int) reader.readU32(), reader.readBytes(CryptoSuite.KEY_BYTES), reader.readRemainingBytes());
+    }
+
+    byte[] encode() {
+        return new ByteWriter(HEADER_BYTES + ciphertext.length)
+                .writeU8(DatagramType.QUERY.getCode())
+                .writeU32(Integer.toUnsignedLong(queryId))
+                .writeBytes(ephemeralKey)
+                .writeBytes(ciphertext)
+                .toByteArray();
+    }
+
+    /** Returns the payload size at which an UPLOAD_REQUEST and the REPLY together reach the bound of R13. */
+    int getMaxReplyPayloadBytes() {
+        int overheadBytes = FragmentRequest.BYTES + ReplyDatagram.HEADER_BYTES + CryptoSuite.TAG_BYTES;
+        return Math.min(
+                Request.MAX_PAYLOAD_BYTES, MAX_AMPLIFICATION * (HEADER_BYTES + ciphertext.length) - overheadBytes);
+    }
+}

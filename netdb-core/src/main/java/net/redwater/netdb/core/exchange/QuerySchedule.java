@@ -1,0 +1,105 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.List;
+
+/** Decides which targets of one fan-out to query and when. Sets of targets are masks in which bit i is target i. */
+final class QuerySchedule {
+    private static final int MAX_RETRANSMISSIONS = 3;
+
+    private final List<Request.CompletionRule> rules;
+    private final int resolvedMask;
+    private final int spareMask;
+    private final FanOutTiming timing;
+
+    private int sentMask;
+    private int lateMask;
+    private int repliedMask;
+    private int answeredMask;
+    private int retransmissionCount;
+    private long hedgeAtMillis = FanOutTiming.NEVER;
+    private long retransmitAtMillis;
+
+    /** {@code resolvedMask} holds the targets whose endpoints are known; no other is ever queried. */
+    QuerySchedule(FanOutPlan plan, int resolvedMask, FanOutTiming timing, long nowMillis) {
+        this.rules = plan.rules();
+        this.resolvedMask = resolvedMask;
+        this.spareMask = plan.spareMask();
+        this.timing = timing;
+        retransmitAtMillis = nowMillis + timing.retransmitDelayMillis();
+    }
+
+    /** Returns false if the target has replied before. */
+    boolean recordReply(int targetBit, boolean refused) {
+        if (hasReplied(targetBit)) {
+            return false;
+        }
+        repliedMask |= targetBit;
+        answeredMask |= refused ? 0 : targetBit;
+        return true;
+    }
+
+    boolean hasReplied(int targetBit) {
+        return (repliedMask & targetBit) != 0;
+    }
+
+    /** Returns whether no further reply is needed or possible. */
+    boolean isComplete() {
+        if (repliedMask == resolvedMask) {
+            return true;
+        }
+        for (Request.CompletionRule rule : rules) {
+            if (countMissingReplies(rule, answeredMask) > 0) {
+                return false;
+            }
+        }
+        return !rules.isEmpty();
+    }
+
+    /** Returns the targets to which a query is due, for the first time or again, and records them as sent. */
+    int pollDueTargets(long nowMillis) {
+        if (nowMillis >= hedgeAtMillis) {
+            lateMask = sentMask;
+            hedgeAtMillis = FanOutTiming.NEVER;
+        }
+        int dueMask = resolvedMask & ~spareMask & ~sentMask;
+        if (nowMillis >= retransmitAtMillis) {
+            // This includes the remaining spares, so that after a timeout a missing reply means silence.
+            dueMask = resolvedMask & ~repliedMask;
+            retransmissionCount++;
+            retransmitAtMillis = retransmissionCount < MAX_RETRANSMISSIONS
+                    ? nowMillis + (timing.retransmitDelayMillis() << retransmissionCount)
+                    : FanOutTiming.NEVER;
+        }
+        for (Request.CompletionRule rule : rules) {
+            dueMask |= selectSpares(rule, sentMask | dueMask);
+        }
+        if ((dueMask & ~sentMask) != 0 && hedgeAtMillis == FanOutTiming.NEVER) {
+            hedgeAtMillis = nowMillis + timing.hedgeDelayMillis();
+        }
+        sentMask |= dueMask;
+        return dueMask;
+    }
+
+    long getNextDeadlineMillis() {
+        return sentMask == resolvedMask ? retransmitAtMillis : Math.min(hedgeAtMillis, retransmitAtMillis);
+    }
+
+    int getSentCount() {
+        return Integer.bitCount(sentMask);
+    }
+
+    /** Returns the first spares that {@code rule} needs if no late target replies. */
+    private int selectSpares(Request.CompletionRule rule, int queriedMask) {
+        int expectedMask = answeredMask | (queriedMask & ~repliedMask & ~lateMask);
+        int availableMask = rule.targetMask() & resolvedMask & ~queriedMask;
+        int selectedMask = 0;
+        for (int count = countMissingReplies(rule, expectedMask); count > 0 && selectedMask != availableMask; count--) {
+            selectedMask |= Integer.lowestOneBit(availableMask & ~selectedMask);
+        }
+        return selectedMask;
+    }
+
+    private static int countMissingReplies(Request.CompletionRule rule, int replyMask) {
+        return rule.replyCount() - Integer.bitCount(rule.targetMask() & replyMask);
+    }
+}

@@ -1,0 +1,136 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import net.redwater.netdb.core.crypto.NoiseN;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** The responder's state for one query: enough to repeat its reply, serve its attachment and receive its upload. */
+final class ServedQuery implements IncomingRequest {
+    private final Environment environment;
+    private final Endpoint source;
+    private final int queryId;
+    private final int maxReplyPayloadBytes;
+    private final QueryPlaintext plaintext;
+    private final ReplyCipher cipher;
+    private final IntConsumer memoryAccount;
+
+    /** The reply's nonce. Only a receiver at {@code source} learns it, so it is also the address token (R13). */
+    private final long token;
+
+    private byte @Nullable [] replyDatagram;
+    private byte @Nullable [] attachment;
+    private int pullCount;
+    private @Nullable PendingUpload pendingUpload;
+
+    private record PendingUpload(UploadCipher cipher, BlobAssembler assembler, Consumer<byte[]> callback) {}
+
+    /** {@code memoryAccount} receives the size in bytes of each further array that this query retains. */
+    ServedQuery(
+            Environment environment,
+            Endpoint source,
+            QueryDatagram query,
+            NoiseN.Result handshake,
+            IntConsumer memoryAccount) {
+        this.environment = environment;
+        this.source = source;
+        this.memoryAccount = memoryAccount;
+        queryId = query.queryId();
+        maxReplyPayloadBytes = query.getMaxReplyPayloadBytes();
+        plaintext = QueryPlaintext.decode(handshake.output());
+        cipher = ReplyCipher.of(handshake);
+        token = environment.random().nextLong();
+    }
+
+    @Override
+    public Endpoint getSource() {
+        return source;
+    }
+
+    @Override
+    public byte[] getPayload() {
+        return plaintext.payload();
+    }
+
+    @Override
+    public void reply(byte[] payload, byte @Nullable [] attachment) {
+        sendReply(false, payload, attachment);
+    }
+
+    @Override
+    public void refuse(byte[] payload) {
+        sendReply(true, payload, null);
+    }
+
+    @Override
+    public void requestUpload(Consumer<byte[]> callback) {
+        UploadCipher uploadCipher = plaintext.uploadCipher();
+        if (uploadCipher != null && replyDatagram == null && pendingUpload == null) {
+            pendingUpload = new PendingUpload(uploadCipher, new BlobAssembler(), callback);
+            sendLatestDatagram();
+        }
+    }
+
+    /** Handles a query with the same source and ID, without a key agreement and without calling the handler again. */
+    void handleRetransmission(QueryDatagram query) {
+        // A shorter datagram must not trigger the reply to a longer one (R13).
+        if (query.getMaxReplyPayloadBytes() == maxReplyPayloadBytes) {
+            sendLatestDatagram();
+        }
+    }
+
+    void handlePull(FragmentRequest pull) {
+        if (attachment != null && pull.token() == token && pullCount < FragmentRequest.MAX_COUNT_PER_BLOB) {
+            pullCount++;
+            // Sealed on demand, because most offers are never pulled. Repeating it yields the same ciphertext.
+            byte[] ciphertext = cipher.sealAttachment(environment.crypto(), token, attachment);
+            pull.sendFragments(environment.transport(), source, DatagramType.ATTACHMENT, ciphertext);
+        }
+    }
+
+    void handleUpload(BlobFragment fragment) {
+        PendingUpload upload = pendingUpload;
+        if (upload == null || fragment.token() != token) {
+            return;
+        }
+        byte[] ciphertext = upload.assembler().addFragment(fragment);
+        if (ciphertext == null) {
+            memoryAccount.accept(fragment.data().length);
+            return;
+        }
+        pendingUpload = null;
+        byte[] blob = upload.cipher().open(environment.crypto(), ciphertext);
+        if (blob != null) {
+            upload.callback().accept(blob);
+        }
+    }
+
+    private void sendReply(boolean refused, byte[] payload, byte @Nullable [] offeredAttachment) {
+        int attachmentLength = offeredAttachment == null ? 0 : offeredAttachment.length;
+        Request.requireInRange("reply payload length", payload.length, 0, maxReplyPayloadBytes);
+        Request.requireInRange("attachment length", attachmentLength, 0, Request.MAX_BLOB_BYTES);
+        if (replyDatagram != null) {
+            // A second answer would reuse the nonce.
+            return;
+        }
+        byte[] ciphertext = cipher.sealReply(environment.crypto(), token, payload);
+        replyDatagram = new ReplyDatagram(queryId, refused, offeredAttachment != null, token, ciphertext).encode();
+        attachment = offeredAttachment;
+        pendingUpload = null;
+        memoryAccount.accept(replyDatagram.length + attachmentLength);
+        sendLatestDatagram();
+    }
+
+    private void sendLatestDatagram() {
+        if (replyDatagram != null) {
+            environment.transport().send(source, replyDatagram);
+        } else if (pendingUpload != null) {
+            FragmentRequest request = new FragmentRequest(
+                    queryId, token, pendingUpload.assembler().getMissingMask());
+            environment.transport().send(source, request.encode(DatagramType.UPLOAD_REQUEST));
+        }
+    }
+}

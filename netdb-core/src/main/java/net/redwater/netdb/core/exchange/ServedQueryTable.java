@@ -1,0 +1,86 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries whose fan-outs may still be running, bounded by memory. Eviction is oldest first and needs no timer. An
+ * evicted query can still be answered, but its attachment and its upload can no longer be transferred.
+ */
+final class ServedQueryTable {
+    /** Holds the queries of 0.6 s at 20,000 lookups a second with 700-byte records: time enough for their pulls. */
+    static final int MAX_BYTES = 16 << 20;
+
+    /** An estimate of the heap that an entry takes without its payload, reply and blobs. */
+    private static final int ENTRY_OVERHEAD_BYTES = 448;
+
+    private final Clock clock;
+    private final Map<Key, TableEntry> entries = new LinkedHashMap<>();
+    private long byteCount;
+
+    /** Peers choose both fields. Being comparable keeps lookups logarithmic even if they make hash codes collide. */
+    record Key(Endpoint source, int queryId) implements Comparable<Key> {
+        private static final Comparator<Key> ORDER = Comparator.comparingInt(Key::queryId)
+                .thenComparingLong(key -> key.source().addressHigh())
+                .thenComparingLong(key -> key.source().addressLow())
+                .thenComparingInt(key -> key.source().port());
+
+        @Override
+        public int compareTo(Key other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    private static final class TableEntry {
+        final ServedQuery query;
+        final long expiresAtMillis;
+        long byteCount;
+
+        TableEntry(ServedQuery query, long expiresAtMillis) {
+            this.query = query;
+            this.expiresAtMillis = expiresAtMillis;
+        }
+    }
+
+    ServedQueryTable(Clock clock) {
+        this.clock = clock;
+    }
+
+    @Nullable
+    ServedQuery findQuery(Key key) {
+        evictEntries();
+        TableEntry entry = entries.get(key);
+        return entry == null ? null : entry.query;
+    }
+
+    /** Adds a query under a {@code key} that is not in the table. */
+    void addQuery(Key key, ServedQuery query) {
+        entries.put(key, new TableEntry(query, clock.getMonotonicMillis() + Request.MAX_TIMEOUT_MILLIS));
+        chargeMemory(key, ENTRY_OVERHEAD_BYTES + query.getPayload().length);
+    }
+
+    void chargeMemory(Key key, int addedBytes) {
+        TableEntry entry = entries.get(key);
+        if (entry != null) {
+            entry.byteCount += addedBytes;
+            byteCount += addedBytes;
+        }
+    }
+
+    private void evictEntries() {
+        long nowMillis = clock.getMonotonicMillis();
+        for (Iterator<TableEntry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
+            TableEntry oldest = iterator.next();
+            if (byteCount <= MAX_BYTES && nowMillis < oldest.expiresAtMillis) {
+                return;
+            }
+            byteCount -= oldest.byteCount;
+            iterator.remove();
+        }
+    }
+}

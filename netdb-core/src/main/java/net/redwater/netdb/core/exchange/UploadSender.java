@@ -1,0 +1,64 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
+
+/**
+ * Sends the upload of one fan-out to the targets that ask for it. Normally one copy is enough, because its receiver
+ * floods it to the others, which then reply. While targets keep waiting, each round doubles the number of copies sent,
+ * so that even 8 floodfills that ask first and discard the upload cannot use up an attempt.
+ */
+final class UploadSender {
+    /** The time that one flood takes on links with a round trip of 200 ms. */
+    private static final long ROUND_INTERVAL_MILLIS = 500;
+
+    private final Transport transport;
+    private final byte[] upload;
+    private final boolean uploadToAll;
+    private final Map<Integer, WaitingTarget> waitingByIndex = new LinkedHashMap<>();
+    private final int[] copyCountByIndex;
+    private int copyCount;
+    private long nextRoundAtMillis = Long.MIN_VALUE;
+
+    private record WaitingTarget(SentQuery query, FragmentRequest request) {}
+
+    UploadSender(Transport transport, byte[] upload, boolean uploadToAll, int targetCount) {
+        this.transport = transport;
+        this.upload = upload;
+        this.uploadToAll = uploadToAll;
+        copyCountByIndex = new int[targetCount];
+    }
+
+    void addRequest(SentQuery query, FragmentRequest request) {
+        if (copyCountByIndex[query.targetIndex()] < FragmentRequest.MAX_COUNT_PER_BLOB) {
+            waitingByIndex.put(query.targetIndex(), new WaitingTarget(query, request));
+        }
+    }
+
+    void removeRequest(int targetIndex) {
+        waitingByIndex.remove(targetIndex);
+    }
+
+    void sendDueUploads(long nowMillis) {
+        if (nowMillis < getNextDeadlineMillis()) {
+            return;
+        }
+        Iterator<WaitingTarget> targets = waitingByIndex.values().iterator();
+        int roundSize = uploadToAll ? Request.MAX_TARGETS : Math.max(1, copyCount);
+        for (int count = 0; count < roundSize && targets.hasNext(); count++) {
+            WaitingTarget target = targets.next();
+            targets.remove();
+            copyCount++;
+            copyCountByIndex[target.query().targetIndex()]++;
+            target.request().sendFragments(transport, target.query().endpoint(), DatagramType.UPLOAD, upload);
+        }
+        nextRoundAtMillis = uploadToAll ? nowMillis : nowMillis + ROUND_INTERVAL_MILLIS;
+    }
+
+    long getNextDeadlineMillis() {
+        return waitingByIndex.isEmpty() ? FanOutTiming.NEVER : nextRoundAtMillis;
+    }
+}
