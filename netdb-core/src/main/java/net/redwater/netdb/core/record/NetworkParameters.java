@@ -37,11 +37,19 @@ public record NetworkParameters(
     }
 
     /**
-     * Returns the time until which the version in {@code header} must be remembered (R2). An older version may come
+     * Returns how long after its publication a version of {@code type} is remembered (R2). An older version may come
      * from a clock that is ahead by the skew, and a reader's clock may be behind by as much.
      */
-    public long getRetentionEndMillis(RecordHeader header) {
-        return header.publishTimeMillis() + getLifetimeMillis(header.type()) + 2 * maxClockSkewMillis;
+    public long getRetentionMillis(RecordType type) {
+        return getLifetimeMillis(type) + 2 * maxClockSkewMillis;
+    }
+
+    public long getMaxRetentionMillis() {
+        return Math.max(getRetentionMillis(RecordType.SERVICE), getRetentionMillis(RecordType.ROUTER));
+    }
+
+    public boolean isRetained(RecordHeader header, long wallTimeMillis) {
+        return wallTimeMillis < header.publishTimeMillis() + getRetentionMillis(header.type());
     }
 
     private static void requireAtLeast(String name, long millis, long minMillis) {

@@ -1,7 +1,10 @@
 package net.redwater.netdb.core.routing;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.core.record.RecordKey;
 
 /**
  * The two overlapping groups that hold a routing key, each closest first, and their quorums.
@@ -18,6 +21,18 @@ public record ReplicaGroups(List<Contact> closest, List<Contact> senior) {
     private static final int WITNESS_COUNT = 4;
     private static final int WITNESS_READ_COUNT = 2;
     private static final int WITNESS_WRITE_COUNT = 3;
+
+    /** Returns each replica of {@code routingKey} in any of {@code tables} once, as the last table lists it. */
+    public static List<Contact> findMembers(List<FloodfillTable> tables, RoutingKey routingKey) {
+        Map<RecordKey, Contact> members = new LinkedHashMap<>();
+        for (int index = tables.size() - 1; index >= 0; index--) {
+            tables.get(index)
+                    .getReplicas(routingKey)
+                    .getMembers()
+                    .forEach(member -> members.putIfAbsent(member.routerKey(), member));
+        }
+        return List.copyOf(members.values());
+    }
 
     public static Quorum getReadQuorum(List<Contact> group) {
         return new Quorum(group, 2 * getMaxFaultCount(group) + 1);

@@ -1,0 +1,15 @@
+package net.redwater.netdb.core.client;
+
+import java.util.List;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.tunnel.Tunnel;
+
+/** One request of an operation, through one tunnel. {@code index} counts from 0; the time is monotonic. */
+record Attempt(int index, Tunnel tunnel, long startMillis) {
+    /** The first hop knows the origin's address, so it must not also receive the key as a replica (R11). */
+    boolean canReach(Contact floodfill) {
+        List<RecordKey> relayKeys = tunnel.getRelayKeys();
+        return relayKeys.isEmpty() || !relayKeys.get(0).equals(floodfill.routerKey());
+    }
+}

@@ -1,0 +1,162 @@
+package net.redwater.netdb.core.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when, and through which tunnel, an operation sends each attempt: first, hedged, or as a retry. */
+final class AttemptScheduler {
+    /** When an operation settles for what it has. This leaves time to save a version within the 10 s limit. */
+    static final long OPERATION_TIMEOUT_MILLIS = 9300;
+
+    private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final long RETRY_DELAY_MILLIS = 400;
+    private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
+    private static final int MAX_ATTEMPT_COUNT = 24;
+
+    /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
+    interface Operation {
+        /** Returns the request for {@code attempt}, or null if its tunnel can reach no replica that is needed. */
+        @Nullable
+        Request createRequest(Attempt attempt);
+
+        /** Returns how long the last relay usually takes; after that and the round trip, the attempt is hedged. */
+        long getHedgeDelayMillis(Attempt attempt);
+
+        /** Returns the least delay before the next attempt. */
+        long handleResponse(Attempt attempt, Request request, Response response);
+
+        void handleTimeout();
+    }
+
+    private final ClientContext context;
+    private final Operation operation;
+    private final List<SentAttempt> sentAttempts = new ArrayList<>(2);
+    private Cancellable demand = Cancellable.NONE;
+    private Cancellable attemptTimer = Cancellable.NONE;
+    private Cancellable deadlineTimer = Cancellable.NONE;
+    private boolean waitingForTunnel;
+    private boolean stopped;
+    private int responseCount;
+
+    AttemptScheduler(ClientContext context, Operation operation) {
+        this.context = context;
+        this.operation = operation;
+    }
+
+    void start(long deadlineMillis) {
+        deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
+        demand = context.tunnels().addDemand(() -> {
+            if (waitingForTunnel && !stopped) {
+                sendAttempt();
+            }
+        });
+        sendAttempt();
+    }
+
+    void stop() {
+        stopped = true;
+        attemptTimer.cancel();
+        deadlineTimer.cancel();
+        sentAttempts.forEach(sent -> sent.request.cancel());
+        demand.cancel();
+    }
+
+    int getResponseCount() {
+        return responseCount;
+    }
+
+    /** Returns the most likely reason for a timeout. */
+    OperationResult.Unavailable describeTimeout() {
+        String message;
+        if (context.membership().isIsolated()) {
+            message = "this router cannot reach most floodfills";
+        } else if (responseCount > 0) {
+            message = "too few replicas answered";
+        } else if (!context.membership().isReady()) {
+            message = "this router has no current floodfill table";
+        } else {
+            message = sentAttempts.isEmpty() ? "no tunnel could be built" : "no tunnel delivered a response";
+        }
+        return new OperationResult.Unavailable(message);
+    }
+
+    private void sendAttempt() {
+        Tunnel tunnel = context.membership().isReady() ? selectTunnel() : null;
+        waitingForTunnel = tunnel == null;
+        if (tunnel == null) {
+            scheduleAttempt(POLL_INTERVAL_MILLIS);
+            return;
+        }
+        Attempt attempt = new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis());
+        SentAttempt sent = new SentAttempt(tunnel);
+        sentAttempts.add(sent);
+        Request request = operation.createRequest(attempt);
+        if (request == null) {
+            sent.answered = true;
+            scheduleRetry(0);
+            return;
+        }
+        scheduleAttempt(tunnel.getRoundTripMillis()
+                + operation.getHedgeDelayMillis(attempt)
+                + attempt.index() * POLL_INTERVAL_MILLIS);
+        sent.request = tunnel.send(request, response -> {
+            sent.answered = true;
+            responseCount++;
+            long minDelayMillis = operation.handleResponse(attempt, request, response);
+            scheduleRetry(minDelayMillis);
+        });
+    }
+
+    private void scheduleRetry(long minDelayMillis) {
+        scheduleAttempt(
+                Math.max(minDelayMillis, sentAttempts.size() < IMMEDIATE_ATTEMPT_COUNT ? 0 : RETRY_DELAY_MILLIS));
+    }
+
+    private void scheduleAttempt(long delayMillis) {
+        attemptTimer.cancel();
+        if (!stopped && sentAttempts.size() < MAX_ATTEMPT_COUNT) {
+            attemptTimer = context.schedule(delayMillis, this::sendAttempt);
+        }
+    }
+
+    /** Returns the pool's first tunnel among those that have the least in common with earlier attempts. */
+    private @Nullable Tunnel selectTunnel() {
+        Tunnel selected = null;
+        int selectedPenalty = Integer.MAX_VALUE;
+        for (Tunnel tunnel : context.tunnels().getTunnels()) {
+            int penalty = 0;
+            for (SentAttempt sent : sentAttempts) {
+                penalty += sent.getPenalty(tunnel);
+            }
+            if (penalty < selectedPenalty) {
+                selected = tunnel;
+                selectedPenalty = penalty;
+            }
+        }
+        return selected;
+    }
+
+    private static final class SentAttempt {
+        final Tunnel tunnel;
+        Cancellable request = Cancellable.NONE;
+        boolean answered;
+
+        SentAttempt(Tunnel tunnel) {
+            this.tunnel = tunnel;
+        }
+
+        /** Reusing a tunnel is worse than sharing a relay, and both are worse if it has not answered. */
+        int getPenalty(Tunnel candidate) {
+            int overlap = candidate.equals(tunnel)
+                    ? 3
+                    : Collections.disjoint(candidate.getRelayKeys(), tunnel.getRelayKeys()) ? 0 : 1;
+            return answered ? overlap : 2 * overlap;
+        }
+    }
+}

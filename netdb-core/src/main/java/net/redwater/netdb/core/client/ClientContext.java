@@ -1,0 +1,37 @@
+package net.redwater.netdb.core.client;
+
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordValidator;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+
+/** What the operations of one identity work with. Only {@code tunnels} is the identity's own; the rest is read-only. */
+record ClientContext(
+        Environment environment,
+        NetworkDefinition network,
+        MembershipView membership,
+        RecordValidator validator,
+        TunnelPool tunnels) {
+    long getMonotonicMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+
+    Cancellable schedule(long delayMillis, Runnable task) {
+        return environment.scheduler().schedule(Math.max(0, delayMillis), task);
+    }
+
+    /** Returns the authentic record of {@code key} in {@code attachment}, expired or not. */
+    SignedRecord validateAttachment(RecordKey key, byte[] attachment) throws InvalidRecordException {
+        SignedRecord record = validator.validateAuthentic(attachment);
+        if (!record.getKey().equals(key)) {
+            throw new InvalidRecordException(RejectionReason.WRONG_KEY);
+        }
+        return record;
+    }
+}

@@ -1,0 +1,58 @@
+package net.redwater.netdb.core.client;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordValidator;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+
+/** Creates the clients and publishers of one router. */
+public final class ClientFactory {
+    private final Environment environment;
+    private final NetworkDefinition network;
+    private final RouterIdentity routerIdentity;
+    private final MembershipView membership;
+    private final RecordValidator validator;
+    private final VersionMemory versionMemory;
+
+    public ClientFactory(
+            Environment environment,
+            NetworkDefinition network,
+            RouterIdentity routerIdentity,
+            MembershipView membership) {
+        this.environment = environment;
+        this.network = network;
+        this.routerIdentity = routerIdentity;
+        this.membership = membership;
+        validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
+        versionMemory = new VersionMemory(environment, network.parameters());
+    }
+
+    /** Creates a client. The same {@code identityName} on the same router resumes the same memory of versions. */
+    public DirectoryClient createClient(String identityName, TunnelPool tunnels) {
+        return new DirectoryClient(
+                createContext(tunnels),
+                versionMemory,
+                environment.crypto().deriveKey(routerIdentity.seed(), "netdb client " + identityName));
+    }
+
+    public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {
+        return new Publisher(createContext(tunnels), service, versionMemory, record -> result -> {});
+    }
+
+    /** Creates the publisher of the router's own record. {@code observer} gets each record, then its result. */
+    public Publisher createDirectPublisher(
+            Channel directChannel, Function<SignedRecord, Consumer<OperationResult>> observer) {
+        return new Publisher(createContext(new DirectPool(directChannel)), routerIdentity, versionMemory, observer);
+    }
+
+    private ClientContext createContext(TunnelPool tunnels) {
+        return new ClientContext(environment, network, membership, validator, tunnels);
+    }
+}

@@ -1,0 +1,227 @@
+package net.redwater.netdb.core.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import net.redwater.netdb.core.directory.LookupQuery;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.BodyCodec;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Quorum;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** One lookup: asks replicas until the tally allows a result, then saves the version before returning it (R2). */
+final class LookupOperation implements AttemptScheduler.Operation {
+    private static final int FIRST_CLOSEST_COUNT = 7;
+    private static final int FIRST_WITNESS_COUNT = 3;
+    private static final long MIN_HEDGE_DELAY_MILLIS = 350;
+    private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 800;
+    private static final long RESULT_TIMEOUT_MILLIS = 9800;
+
+    private final ClientContext context;
+    private final LookupTarget target;
+    private final VersionMemory.Slot versionSlot;
+    private final Consumer<OperationResult> callback;
+    private final RoutingKey routingKey;
+    private final ReplicaStates states = new ReplicaStates();
+    private final ReadTally tally;
+    private final AttemptScheduler scheduler;
+    private final long startMillis;
+    private Cancellable saveTimer = Cancellable.NONE;
+
+    /** Whether a quorum has answered with an older version than the identity has seen. */
+    private boolean rolledBack;
+
+    private boolean finished;
+
+    LookupOperation(
+            ClientContext context,
+            LookupTarget target,
+            VersionMemory.Slot versionSlot,
+            Consumer<OperationResult> callback) {
+        this.context = context;
+        this.target = target;
+        this.versionSlot = versionSlot;
+        this.callback = callback;
+        Environment environment = context.environment();
+        routingKey = context.network()
+                .getRoutingKeyAt(
+                        environment.crypto(),
+                        target.getKey(),
+                        environment.clock().getWallTimeMillis());
+        tally = new ReadTally(context, target.getKey(), states);
+        scheduler = new AttemptScheduler(context, this);
+        startMillis = context.getMonotonicMillis();
+    }
+
+    void start() {
+        scheduler.start(startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
+    }
+
+    @Override
+    public @Nullable Request createRequest(Attempt attempt) {
+        return attempt.index() == 0
+                ? createFirstRequest(attempt, getGroups())
+                : createRetryRequest(attempt, getGroups());
+    }
+
+    @Override
+    public long getHedgeDelayMillis(Attempt attempt) {
+        return Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 4);
+    }
+
+    @Override
+    public long handleResponse(Attempt attempt, Request request, Response response) {
+        tally.recordResponse(attempt, request, response);
+        // The first retry brings in the replicas that were not asked, whatever the others' retry_after says.
+        return finishIfComplete(false) || attempt.index() == 0 ? 0 : states.getRetryDelayMillis();
+    }
+
+    @Override
+    public void handleTimeout() {
+        if (finishIfComplete(true)) {
+            return;
+        }
+        finish(
+                rolledBack
+                        ? new OperationResult.Rejected(RejectionReason.ROLLED_BACK)
+                        : states.findBusyResult()
+                                .or(() -> states.findRejectedResult(getGroups().senior()))
+                                .orElseGet(scheduler::describeTimeout));
+    }
+
+    private ReplicaGroups getGroups() {
+        return context.membership().getTable().getReplicas(routingKey);
+    }
+
+    /** Asks 3 witnesses and 7 of the closest, overlapping as far as possible; the others of both are spares. */
+    private @Nullable Request createFirstRequest(Attempt attempt, ReplicaGroups groups) {
+        List<Contact> witnesses = groups.getWitnesses();
+        List<Contact> targets = new ArrayList<>(witnesses);
+        for (Contact member : groups.closest()) {
+            if (!witnesses.contains(member)) {
+                targets.add(member);
+            }
+        }
+        targets.removeIf(member -> !attempt.canReach(member));
+        List<Contact> spares = new ArrayList<>(2);
+        int closestCount = 0;
+        int witnessCount = 0;
+        for (Contact member : targets) {
+            boolean isClosest = groups.closest().contains(member);
+            boolean neededAsClosest = isClosest && closestCount++ < FIRST_CLOSEST_COUNT;
+            boolean neededAsWitness = witnesses.contains(member) && witnessCount++ < FIRST_WITNESS_COUNT;
+            if (!neededAsClosest && !neededAsWitness) {
+                spares.add(member);
+            }
+        }
+        return createQueries(
+                attempt, targets, spares, CompletionRules.create(targets, groups.getReadQuorums(), member -> false), 1);
+    }
+
+    /** Asks every replica whose answer is missing, and waits for one holder of each version that is only claimed. */
+    private @Nullable Request createRetryRequest(Attempt attempt, ReplicaGroups groups) {
+        Predicate<Contact> isCounted = member -> !rolledBack && tally.hasFirmAnswer(member);
+        List<Contact> targets = groups.getMembers().stream()
+                .filter(member -> attempt.canReach(member) && !isCounted.test(member) && !tally.isProvenFaulty(member))
+                .toList();
+        Map<VersionStamp, List<Contact>> claimants = new TreeMap<>();
+        for (Contact member : targets) {
+            VersionStamp claim = tally.findUnbackedClaim(member);
+            if (claim != null) {
+                claimants.computeIfAbsent(claim, unused -> new ArrayList<>()).add(member);
+            }
+        }
+        List<Quorum> quorums = new ArrayList<>(groups.getReadQuorums());
+        claimants.values().forEach(members -> quorums.add(new Quorum(members, 1)));
+        int attachmentLimit = scheduler.getResponseCount() == 0 ? 1 : Request.MAX_ATTACHMENTS;
+        return createQueries(
+                attempt,
+                targets,
+                List.of(),
+                rolledBack ? List.of() : CompletionRules.create(targets, quorums, isCounted),
+                attachmentLimit);
+    }
+
+    private @Nullable Request createQueries(
+            Attempt attempt,
+            List<Contact> targets,
+            List<Contact> spares,
+            List<Request.CompletionRule> rules,
+            int attachmentLimit) {
+        byte[] payload = new LookupQuery(routingKey, tally.getNewestStamp()).encode();
+        List<Request.Target> queries = new ArrayList<>(targets.size());
+        targets.forEach(member -> queries.add(new Request.Target(member, payload, spares.contains(member))));
+        long timeoutMillis = Math.min(
+                Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 2),
+                Request.MAX_TIMEOUT_MILLIS);
+        return queries.isEmpty()
+                ? null
+                : new Request(queries, rules, attachmentLimit, null, false, (int) timeoutMillis);
+    }
+
+    private boolean finishIfComplete(boolean timedOut) {
+        ReadTally.Verdict verdict = tally.getVerdict(getGroups(), timedOut);
+        if (verdict == ReadTally.Verdict.INCOMPLETE) {
+            return false;
+        }
+        boolean confirmed = verdict == ReadTally.Verdict.CONFIRMED;
+        SignedRecord record = tally.getNewestRecord();
+        VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
+        rolledBack = seenVersion.stamp().isNewerThan(tally.getNewestStamp());
+        if (rolledBack && seenVersion.isLive(context.environment().clock())) {
+            return false; // An earlier lookup saw a store in progress, which a retry will find on more replicas.
+        }
+        if (rolledBack || record == null) {
+            finish(new OperationResult.NotFound(confirmed));
+            return true;
+        }
+        scheduler.stop();
+        versionSlot.saveVersion(
+                record, durable -> finish(durable ? createResult(record, confirmed) : createDiskFailure()));
+        if (!finished) {
+            saveTimer = context.schedule(
+                    startMillis + RESULT_TIMEOUT_MILLIS - context.getMonotonicMillis(),
+                    () -> finish(createDiskFailure()));
+        }
+        return true;
+    }
+
+    private OperationResult createResult(SignedRecord record, boolean confirmed) {
+        if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
+            return new OperationResult.NotFound(confirmed);
+        }
+        try {
+            return new OperationResult.Found(
+                    record, BodyCodec.decode(context.environment().crypto(), target, record), confirmed);
+        } catch (MalformedMessageException exception) {
+            return new OperationResult.Rejected(RejectionReason.MALFORMED);
+        }
+    }
+
+    private static OperationResult createDiskFailure() {
+        return new OperationResult.Unavailable("this router could not save the record's version to its disk");
+    }
+
+    private void finish(OperationResult result) {
+        if (!finished) {
+            finished = true;
+            scheduler.stop();
+            saveTimer.cancel();
+            callback.accept(result);
+        }
+    }
+}

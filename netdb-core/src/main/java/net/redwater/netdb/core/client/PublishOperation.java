@@ -1,0 +1,62 @@
+package net.redwater.netdb.core.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.record.SignedRecord;
+
+/** One publish: saves a body under the routing key of every epoch that needs it (R3), above any version it is shown. */
+final class PublishOperation implements StoreOperation.Listener {
+    private final ClientContext context;
+    private final RecordSigner signer;
+    private final Consumer<OperationResult> callback;
+    private final long deadlineMillis;
+    private SignedRecord record;
+    private List<StoreOperation> stores = List.of();
+    private final List<OperationResult> results = new ArrayList<>();
+
+    PublishOperation(
+            ClientContext context, RecordSigner signer, SignedRecord record, Consumer<OperationResult> callback) {
+        this.context = context;
+        this.signer = signer;
+        this.record = record;
+        this.callback = callback;
+        deadlineMillis = context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
+    }
+
+    void start() {
+        List<StoreOperation> previousStores = stores;
+        results.clear();
+        stores = context.network().getRoutingKeys(context.environment().crypto(), record).stream()
+                .map(routingKey -> new StoreOperation(context, routingKey, record, this))
+                .toList();
+        stores.forEach(store -> store.start(deadlineMillis));
+        // Cancelled last, so that the demand for the service's tunnels is never interrupted.
+        previousStores.forEach(StoreOperation::cancel);
+    }
+
+    @Override
+    public boolean isLatestPublish() {
+        return signer.isLatest(record);
+    }
+
+    @Override
+    public void handleNewerRecord(SignedRecord newerRecord) {
+        record = signer.signRecord(record.getBody(), newerRecord.getHeader().version());
+        start();
+    }
+
+    /** The publish's result is the first failure among its stores, or else the weakest success. */
+    @Override
+    public void handleResult(OperationResult result) {
+        results.add(result);
+        if (results.size() == stores.size()) {
+            callback.accept(Collections.min(
+                    results,
+                    Comparator.comparingInt(
+                            each -> each instanceof OperationResult.Saved saved ? (saved.confirmed() ? 2 : 1) : 0)));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package net.redwater.netdb.core.client;
+
+import java.util.List;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Quorum;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the answers of one lookup, and decides when they allow a result (R5, R6). */
+final class ReadTally {
+    /** What the answers so far allow. */
+    enum Verdict {
+        INCOMPLETE,
+        UNCONFIRMED,
+        CONFIRMED
+    }
+
+    /** How often each missing replica must have timed out before a lookup finishes without any group's quorum. */
+    private static final int NO_QUORUM_MISS_COUNT = 3;
+
+    private final ClientContext context;
+    private final RecordKey key;
+    private final ReplicaStates states;
+    private @Nullable SignedRecord newestRecord;
+    private int responseCount;
+
+    ReadTally(ClientContext context, RecordKey key, ReplicaStates states) {
+        this.context = context;
+        this.key = key;
+        this.states = states;
+    }
+
+    /** Returns the newest authentic record received, which may have expired. */
+    @Nullable
+    SignedRecord getNewestRecord() {
+        return newestRecord;
+    }
+
+    VersionStamp getNewestStamp() {
+        return newestRecord == null ? VersionStamp.NONE : newestRecord.getStamp();
+    }
+
+    void recordResponse(Attempt attempt, Request request, Response response) {
+        responseCount++;
+        states.recordResponse(attempt, request, response);
+        int attachmentCount = 0;
+        for (Response.Reply reply : response.replies()) {
+            if (reply.attachment() != null) {
+                attachmentCount++;
+                verifyClaim(reply.floodfill(), DirectoryReply.decode(reply.payload()), reply.attachment());
+            }
+        }
+        if (attachmentCount < request.attachmentLimit()) {
+            for (Response.Reply reply : response.replies()) {
+                if (findUnbackedClaim(reply.floodfill()) != null) {
+                    states.getState(reply.floodfill()).recordMiss(attempt);
+                }
+            }
+        }
+    }
+
+    /** Returns the version that {@code replica} claims, if no signed record at least as new has arrived (R1). */
+    @Nullable
+    VersionStamp findUnbackedClaim(Contact replica) {
+        return states.getState(replica).reply instanceof DirectoryReply.Answer answer
+                        && answer.stamp().isNewerThan(getNewestStamp())
+                ? answer.stamp()
+                : null;
+    }
+
+    /** Returns whether the answer of {@code replica} counts toward a confirmed result. */
+    boolean hasFirmAnswer(Contact replica) {
+        return states.getState(replica).reply instanceof DirectoryReply.Answer answer
+                && !answer.provisional()
+                && !answer.stamp().isNewerThan(getNewestStamp());
+    }
+
+    Verdict getVerdict(ReplicaGroups groups, boolean timedOut) {
+        List<Contact> members = groups.getMembers();
+        if (!timedOut) {
+            for (Contact member : members) {
+                // A quorum may lack a version that was saved unconfirmed, so every claim gets one chance.
+                if (findUnbackedClaim(member) != null && states.getState(member).getMissCount() == 0) {
+                    return Verdict.INCOMPLETE;
+                }
+            }
+        }
+        boolean isolated = context.membership().isIsolated();
+        if (Quorum.areMet(groups.getReadQuorums(), this::hasFirmAnswer)) {
+            return isolated ? Verdict.UNCONFIRMED : Verdict.CONFIRMED;
+        }
+        boolean retried = responseCount >= 2;
+        boolean sufficient = Quorum.areMet(groups.getReadQuorums(), this::hasAnswer)
+                ? retried || timedOut
+                : retried && !isolated && isSufficientWithoutQuorums(groups, timedOut);
+        return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;
+    }
+
+    private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
+        List<ReplicaState> missing = groups.getMembers().stream()
+                .filter(member -> !hasAnswer(member) && !isProvenFaulty(member))
+                .map(states::getState)
+                .toList();
+        boolean restAreSilent = missing.stream().allMatch(state -> state.isSilent(timedOut));
+        if (ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::hasAnswer)) {
+            return timedOut || missing.stream().allMatch(state -> state.isRefusing() || state.isSilent(false));
+        }
+        if (ReplicaGroups.getReadQuorum(groups.closest()).isMet(this::hasAnswer)) {
+            // The closest group may consist of Sybils, so refusing seniors are awaited, and never overruled by absence.
+            return restAreSilent
+                    || (timedOut
+                            && newestRecord != null
+                            && VersionMemory.SeenVersion.of(newestRecord)
+                                    .isLive(context.environment().clock()));
+        }
+        return restAreSilent
+                && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT).isMet(this::hasAnswer)
+                && missing.stream().allMatch(state -> state.getMissCount() >= NO_QUORUM_MISS_COUNT);
+    }
+
+    private boolean hasAnswer(Contact replica) {
+        return states.getState(replica).reply instanceof DirectoryReply.Answer && findUnbackedClaim(replica) == null;
+    }
+
+    /** Returns whether {@code replica} sent what no honest one would. A future date may be this clock's error. */
+    boolean isProvenFaulty(Contact replica) {
+        ReplicaState state = states.getState(replica);
+        return state.reply instanceof DirectoryReply.Stored
+                || (state.reply instanceof DirectoryReply.Rejected rejected
+                        && rejected.reason() != RejectionReason.FUTURE_DATED);
+    }
+
+    private void verifyClaim(Contact replica, DirectoryReply reply, byte[] attachment) {
+        if (!(reply instanceof DirectoryReply.Answer claim) || !claim.stamp().isNewerThan(getNewestStamp())) {
+            return;
+        }
+        try {
+            SignedRecord record = context.validateAttachment(key, attachment);
+            if (record.getStamp().isNewerThan(getNewestStamp())) {
+                newestRecord = record;
+            }
+            if (claim.stamp().isNewerThan(record.getStamp())) {
+                throw new InvalidRecordException(RejectionReason.WRONG_KEY);
+            }
+        } catch (InvalidRecordException exception) {
+            states.getState(replica).reply = new DirectoryReply.Rejected(exception.getReason());
+        }
+    }
+}

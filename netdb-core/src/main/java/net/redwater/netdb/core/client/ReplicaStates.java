@@ -1,0 +1,84 @@
+package net.redwater.netdb.core.client;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+
+/** The states of all replicas that one operation has asked. */
+final class ReplicaStates {
+    private static final long NOT_READY_DELAY_MILLIS = 400;
+
+    /** A hostile replica must not be able to postpone the next attempt for long. */
+    private static final long MAX_RETRY_DELAY_MILLIS = 2000;
+
+    private final Map<RecordKey, ReplicaState> states = new HashMap<>();
+
+    ReplicaState getState(Contact replica) {
+        return states.computeIfAbsent(replica.routerKey(), unused -> new ReplicaState());
+    }
+
+    /** Records each reply, except where a later attempt's has overtaken it, and a miss for each that timed out. */
+    void recordResponse(Attempt attempt, Request request, Response response) {
+        for (Response.Reply reply : response.replies()) {
+            ReplicaState state = getState(reply.floodfill());
+            if (state.reply == null || attempt.startMillis() >= state.attemptStartMillis) {
+                state.reply = DirectoryReply.decode(reply.payload());
+                state.attemptStartMillis = attempt.startMillis();
+            }
+            if (state.isRefusing()) {
+                state.clearMisses();
+            }
+        }
+        if (response.timedOut()) {
+            request.targets().stream()
+                    .map(Request.Target::floodfill)
+                    .filter(target -> response.replies().stream()
+                            .noneMatch(reply -> reply.floodfill().equals(target)))
+                    .forEach(target -> getState(target).recordMiss(attempt));
+        }
+    }
+
+    /** Returns how long to wait until the first refusing replica is worth asking again, or 0 if none refuses. */
+    long getRetryDelayMillis() {
+        return states.values().stream()
+                .filter(ReplicaState::isRefusing)
+                .mapToLong(state -> state.reply instanceof DirectoryReply.Busy busy
+                        ? Math.min(busy.retryAfterMillis(), MAX_RETRY_DELAY_MILLIS)
+                        : NOT_READY_DELAY_MILLIS)
+                .min()
+                .orElse(0);
+    }
+
+    /** Returns a BUSY result if any replica's latest reply is BUSY. */
+    Optional<OperationResult> findBusyResult() {
+        return states.values().stream()
+                .flatMap(state -> state.reply instanceof DirectoryReply.Busy busy
+                        ? Stream.of(busy.retryAfterMillis())
+                        : Stream.empty())
+                .min(Integer::compare)
+                .map(OperationResult.Busy::new);
+    }
+
+    /** Returns a REJECTED result if more members of {@code group} than may be hostile share one reason. */
+    Optional<OperationResult> findRejectedResult(List<Contact> group) {
+        List<RejectionReason> reasons = group.stream()
+                .flatMap(member -> getState(member).reply instanceof DirectoryReply.Rejected rejected
+                        ? Stream.of(rejected.reason())
+                        : Stream.empty())
+                .toList();
+        return reasons.stream()
+                .filter(reason -> Collections.frequency(reasons, reason) > ReplicaGroups.getMaxFaultCount(group))
+                .findFirst()
+                .map(OperationResult.Rejected::new);
+    }
+}

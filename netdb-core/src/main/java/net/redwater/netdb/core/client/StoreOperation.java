@@ -1,0 +1,215 @@
+package net.redwater.netdb.core.client;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.StoreQuery;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Quorum;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves one record under one routing key (R4, R6, R8). The publisher asks every replica and counts their authenticated
+ * confirmations itself, so it need not believe any floodfill about another.
+ */
+final class StoreOperation implements AttemptScheduler.Operation {
+    private static final long MIN_HEDGE_DELAY_MILLIS = 700;
+
+    /** The first attempt waits for a flood; later ones upload to each replica directly, which is quicker. */
+    private static final long FIRST_FAN_OUT_TIMEOUT_MILLIS = 1200;
+
+    private static final long RETRY_FAN_OUT_TIMEOUT_MILLIS = 800;
+
+    /** Time for retransmissions in the tunnel, within the attempt that confirmations must fit. */
+    private static final long ATTEMPT_MARGIN_MILLIS = 600;
+
+    /** The publish that this store is a part of. */
+    interface Listener {
+        /** Returns whether the publisher has signed no later version than this store's. */
+        boolean isLatestPublish();
+
+        /** Reports a newer version that another host, or a forgotten run of this one, published. */
+        void handleNewerRecord(SignedRecord newerRecord);
+
+        void handleResult(OperationResult result);
+    }
+
+    private final ClientContext context;
+    private final RoutingKey routingKey;
+    private final SignedRecord record;
+    private final Listener listener;
+    private final ReplicaStates states = new ReplicaStates();
+    private final AttemptScheduler scheduler;
+
+    /** Whether some attempt was sufficient to finish unconfirmed at the timeout. */
+    private boolean savedAsLastResort;
+
+    StoreOperation(ClientContext context, RoutingKey routingKey, SignedRecord record, Listener listener) {
+        this.context = context;
+        this.routingKey = routingKey;
+        this.record = record;
+        this.listener = listener;
+        scheduler = new AttemptScheduler(context, this);
+    }
+
+    void start(long deadlineMillis) {
+        scheduler.start(deadlineMillis);
+    }
+
+    void cancel() {
+        scheduler.stop();
+    }
+
+    @Override
+    public @Nullable Request createRequest(Attempt attempt) {
+        // Every attempt asks every replica, because earlier confirmations may be too old by the time it ends.
+        List<Contact> targets = ReplicaGroups.findMembers(context.membership().getWriteTables(), routingKey).stream()
+                .filter(attempt::canReach)
+                .sorted(Comparator.comparing(this::hasConfirmed))
+                .limit(Request.MAX_TARGETS)
+                .toList();
+        if (targets.isEmpty()) {
+            return null;
+        }
+        byte[] payload = new StoreQuery(routingKey, record.getStamp()).encode(RequestType.STORE);
+        long roundTripMillis = attempt.tunnel().getRoundTripMillis();
+        long timeoutMillis = Math.max(
+                attempt.index() == 0 ? FIRST_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
+                Math.min(roundTripMillis, StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis));
+        return new Request(
+                targets.stream()
+                        .map(member -> new Request.Target(member, payload, false))
+                        .toList(),
+                CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),
+                attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
+                record.getBytes(),
+                attempt.index() > 0,
+                (int) timeoutMillis);
+    }
+
+    @Override
+    public long getHedgeDelayMillis(Attempt attempt) {
+        return Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis());
+    }
+
+    @Override
+    public long handleResponse(Attempt attempt, Request request, Response response) {
+        states.recordResponse(attempt, request, response);
+        SignedRecord newerRecord = listener.isLatestPublish() ? findNewerRecord(attempt, response) : null;
+        ReplicaGroups groups = getGroups();
+        if (newerRecord != null) {
+            listener.handleNewerRecord(newerRecord);
+        } else if (Quorum.areMet(getQuorums(ReplicaGroups::getWriteQuorums), this::hasConfirmed)) {
+            finish(new OperationResult.Saved(record, !context.membership().isIsolated()));
+        } else if (isSufficientWithoutQuorums(groups, false)) {
+            finish(new OperationResult.Saved(record, false));
+        } else if (groups.getMembers().stream().allMatch(member -> hasRejected(states.getState(member)))) {
+            handleTimeout();
+        } else {
+            savedAsLastResort |= isSufficientWithoutQuorums(groups, true);
+        }
+        return attempt.index() == 0 ? 0 : states.getRetryDelayMillis();
+    }
+
+    @Override
+    public void handleTimeout() {
+        finish(
+                savedAsLastResort
+                        ? new OperationResult.Saved(record, false)
+                        : states.findRejectedResult(getGroups().senior())
+                                .or(states::findBusyResult)
+                                .orElseGet(scheduler::describeTimeout));
+    }
+
+    private ReplicaGroups getGroups() {
+        return context.membership().getTable().getReplicas(routingKey);
+    }
+
+    /** Returns the quorums that {@code selector} gives in every table that a reader may be using. */
+    private List<Quorum> getQuorums(Function<ReplicaGroups, List<Quorum>> selector) {
+        return context.membership().getWriteTables().stream()
+                .flatMap(table -> selector.apply(table.getReplicas(routingKey)).stream())
+                .distinct()
+                .toList();
+    }
+
+    private boolean hasConfirmed(Contact replica) {
+        ReplicaState state = states.getState(replica);
+        // A replica that holds this publisher's next version has made this one obsolete, which is as good.
+        return (state.reply instanceof DirectoryReply.Stored
+                        || (claimsNewerVersion(state) && !listener.isLatestPublish()))
+                && context.getMonotonicMillis() - state.attemptStartMillis <= StoreQuery.ATTEMPT_MILLIS;
+    }
+
+    private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
+        if (context.membership().isIsolated()) {
+            return false;
+        }
+        Predicate<Contact> isSilentOrDone = member -> hasConfirmed(member)
+                || hasRejected(states.getState(member))
+                || states.getState(member).isSilent(timedOut);
+        boolean restAreSilent = groups.getMembers().stream().allMatch(isSilentOrDone);
+        if (Quorum.areMet(
+                getQuorums(each -> List.of(ReplicaGroups.getWriteQuorum(each.closest()))), this::hasConfirmed)) {
+            return restAreSilent || timedOut;
+        }
+        // A reader's quorum may miss this write. So the closest that lack it must have been silent for longer than an
+        // attempt, after which they catch up before they answer again (R7).
+        boolean closestWillCatchUp = groups.closest().stream()
+                .allMatch(isSilentOrDone.and(member -> hasConfirmed(member)
+                        || hasRejected(states.getState(member))
+                        || states.getState(member).getMissSpanMillis() > StoreQuery.ATTEMPT_MILLIS));
+        boolean isValid = states.findRejectedResult(groups.senior()).isEmpty();
+        return closestWillCatchUp
+                && isValid
+                && (ReplicaGroups.getWriteQuorum(groups.senior()).isMet(this::hasConfirmed)
+                        || (restAreSilent
+                                && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT)
+                                        .isMet(this::hasConfirmed)));
+    }
+
+    private static boolean claimsNewerVersion(ReplicaState state) {
+        return state.reply instanceof DirectoryReply.Rejected rejected
+                && rejected.reason() == RejectionReason.ROLLED_BACK;
+    }
+
+    private static boolean hasRejected(ReplicaState state) {
+        return state.reply instanceof DirectoryReply.Rejected && !claimsNewerVersion(state);
+    }
+
+    /** A claim of a newer version counts only with the owner's signature (R1); without it, it is a miss. */
+    private @Nullable SignedRecord findNewerRecord(Attempt attempt, Response response) {
+        SignedRecord newest = record;
+        for (Response.Reply reply : response.replies()) {
+            ReplicaState state = states.getState(reply.floodfill());
+            if (!claimsNewerVersion(state)) {
+                continue;
+            }
+            state.recordMiss(attempt);
+            try {
+                SignedRecord proof = reply.attachment() == null
+                        ? record
+                        : context.validateAttachment(record.getKey(), reply.attachment());
+                newest = proof.getStamp().isNewerThan(newest.getStamp()) ? proof : newest;
+            } catch (InvalidRecordException exception) {
+                state.reply = new DirectoryReply.Rejected(exception.getReason());
+            }
+        }
+        return newest.equals(record) ? null : newest;
+    }
+
+    private void finish(OperationResult result) {
+        scheduler.stop();
+        listener.handleResult(result);
+    }
+}

@@ -1,0 +1,157 @@
+package net.redwater.netdb.core.client;
+
+import java.util.HashMap;
+import java.util.Map;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/**
+ * The highest version that each identity has seen of each key (R2). An entry is indexed and masked by hashes of the key
+ * under the identity's secret, so identities cannot see each other's entries and the disk holds no browsing history.
+ */
+final class VersionMemory {
+    private static final int MAX_ENTRY_COUNT = 200_000;
+    private static final long SWEEP_INTERVAL_MILLIS = 60_000;
+
+    /** A version, and the wall time until which a lookup can return it; that is 0 for a withdrawal. */
+    record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
+        static final SeenVersion NONE = new SeenVersion(VersionStamp.NONE, 0);
+
+        static SeenVersion of(SignedRecord record) {
+            return new SeenVersion(
+                    record.getStamp(),
+                    record.isWithdrawal() ? 0 : record.getHeader().expiresAtMillis());
+        }
+
+        boolean isLive(Clock clock) {
+            return clock.getWallTimeMillis() < liveUntilMillis;
+        }
+    }
+
+    private final Environment environment;
+    private final NetworkParameters parameters;
+    private final Map<Index, Entry> entries = new HashMap<>();
+
+    VersionMemory(Environment environment, NetworkParameters parameters) {
+        this.environment = environment;
+        this.parameters = parameters;
+        environment
+                .storage()
+                .load(
+                        Storage.Table.VERSIONS,
+                        (key, value) ->
+                                addEntry(Index.decode(key), value, parameters.getMaxRetentionMillis()).durable = true);
+    }
+
+    Slot getSlot(byte[] identitySecret, RecordKey key) {
+        return new Slot(environment.crypto().hmac(identitySecret, key.toByteArray()));
+    }
+
+    private Entry addEntry(Index index, byte[] value, long retentionMillis) {
+        if (entries.isEmpty()) {
+            environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteEntries);
+        }
+        Entry entry = new Entry(value, environment.clock().getMonotonicMillis() + retentionMillis);
+        entries.put(index, entry);
+        return entry;
+    }
+
+    private void deleteObsoleteEntries() {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        entries.entrySet().removeIf(entry -> {
+            boolean obsolete = entry.getValue().deletionTimeMillis <= nowMillis;
+            if (obsolete) {
+                environment
+                        .storage()
+                        .delete(Storage.Table.VERSIONS, entry.getKey().encode());
+            }
+            return obsolete;
+        });
+        if (!entries.isEmpty()) {
+            environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteEntries);
+        }
+    }
+
+    /** One identity's memory of one key. */
+    final class Slot {
+        private final byte[] slotKey;
+        private final Index index;
+
+        private Slot(byte[] slotKey) {
+            this.slotKey = slotKey;
+            index = Index.decode(environment.crypto().hash(slotKey));
+        }
+
+        SeenVersion getHighestVersion() {
+            Entry entry = entries.get(index);
+            if (entry == null) {
+                return SeenVersion.NONE;
+            }
+            ByteReader reader = new ByteReader(applyMask(entry.value.clone())).skip(Long.BYTES);
+            return new SeenVersion(VersionStamp.read(reader), reader.readLong());
+        }
+
+        /** Makes {@code record}, which must not be older than the highest version, the durable highest version. */
+        void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
+            Entry previous = entries.get(index);
+            SeenVersion version = SeenVersion.of(record);
+            if (previous != null && previous.durable && getHighestVersion().equals(version)) {
+                callback.handleCompletion(true);
+            } else if (previous == null && entries.size() >= MAX_ENTRY_COUNT) {
+                callback.handleCompletion(false);
+            } else {
+                ByteWriter writer = new ByteWriter(2 * Long.BYTES + VersionStamp.BYTES)
+                        .writeLong(environment.random().nextLong());
+                version.stamp().write(writer);
+                byte[] value =
+                        applyMask(writer.writeLong(version.liveUntilMillis()).toByteArray());
+                Entry entry = addEntry(
+                        index,
+                        value,
+                        parameters.getRetentionMillis(record.getHeader().type()));
+                environment.storage().put(Storage.Table.VERSIONS, index.encode(), value, durable -> {
+                    entry.durable = durable;
+                    callback.handleCompletion(durable);
+                });
+            }
+        }
+
+        /** A stamp identifies its record, so everything after the value's leading nonce is encrypted. */
+        private byte[] applyMask(byte[] value) {
+            environment
+                    .crypto()
+                    .applyKeystream(
+                            slotKey, new ByteReader(value).readLong(), value, Long.BYTES, value.length - Long.BYTES);
+            return value;
+        }
+    }
+
+    private record Index(long high, long low) {
+        static Index decode(byte[] bytes) {
+            ByteReader reader = new ByteReader(bytes);
+            return new Index(reader.readLong(), reader.readLong());
+        }
+
+        byte[] encode() {
+            return new ByteWriter(2 * Long.BYTES).writeLong(high).writeLong(low).toByteArray();
+        }
+    }
+
+    private static final class Entry {
+        final byte[] value;
+        final long deletionTimeMillis;
+        boolean durable;
+
+        Entry(byte[] value, long deletionTimeMillis) {
+            this.value = value;
+            this.deletionTimeMillis = deletionTimeMillis;
+        }
+    }
+}

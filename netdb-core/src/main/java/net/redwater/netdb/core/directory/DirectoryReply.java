@@ -1,0 +1,89 @@
+package net.redwater.netdb.core.directory;
+
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+/** A replica's reply to a {@link LookupQuery} or a {@link StoreQuery}. */
+public sealed interface DirectoryReply {
+    /** Parses {@code payload}. A reply is authentic, so a malformed one is its sender's {@link Rejected} reply. */
+    static DirectoryReply decode(byte[] payload) {
+        try {
+            ByteReader reader = new ByteReader(payload);
+            int code = reader.readU8();
+            DirectoryReply reply = switch (code) {
+                case Answer.CODE -> new Answer(VersionStamp.read(reader), false);
+                case Answer.PROVISIONAL_CODE -> new Answer(VersionStamp.read(reader), true);
+                case Stored.CODE -> new Stored();
+                case NotReady.CODE -> new NotReady();
+                case Busy.CODE -> new Busy(reader.readU16());
+                case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
+                default -> throw new MalformedMessageException("unknown reply code " + code);
+            };
+            reader.requireEnd();
+            return reply;
+        } catch (MalformedMessageException exception) {
+            return new Rejected(RejectionReason.MALFORMED);
+        }
+    }
+
+    byte[] encode();
+
+    /**
+     * The newest version that the replica holds durably, or {@link VersionStamp#NONE}. It is {@code provisional} if the
+     * replica caught up without a full quorum or may be cut off; such answers never make a confirmed result.
+     */
+    record Answer(VersionStamp stamp, boolean provisional) implements DirectoryReply {
+        private static final int CODE = 1;
+        private static final int PROVISIONAL_CODE = 2;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = new ByteWriter(1 + VersionStamp.BYTES).writeU8(provisional ? PROVISIONAL_CODE : CODE);
+            stamp.write(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** The version in the store query is on the replica's disk. */
+    record Stored() implements DirectoryReply {
+        private static final int CODE = 3;
+
+        @Override
+        public byte[] encode() {
+            return new byte[] {CODE};
+        }
+    }
+
+    /** The floodfill is catching up, or is no replica of the routing key in its own table (R7). */
+    record NotReady() implements DirectoryReply {
+        private static final int CODE = 4;
+
+        @Override
+        public byte[] encode() {
+            return new byte[] {CODE};
+        }
+    }
+
+    /** The replica is overloaded or cannot write. */
+    record Busy(int retryAfterMillis) implements DirectoryReply {
+        private static final int CODE = 5;
+
+        @Override
+        public byte[] encode() {
+            return new ByteWriter(3).writeU8(CODE).writeU16(retryAfterMillis).toByteArray();
+        }
+    }
+
+    /** The record is invalid. With {@link RejectionReason#ROLLED_BACK}, the newer record is attached as proof. */
+    record Rejected(RejectionReason reason) implements DirectoryReply {
+        private static final int CODE = 6;
+
+        @Override
+        public byte[] encode() {
+            return new byte[] {CODE, (byte) reason.getCode()};
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package net.redwater.netdb.core.floodfill;
+
+import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/** A router's floodfill role. It costs nothing, and refuses every request, until the router appears in a table. */
+public final class FloodfillServer implements RequestHandler {
+    /** The request types for which this server is to be registered. */
+    public static final List<RequestType> REQUEST_TYPES =
+            List.of(RequestType.LOOKUP, RequestType.STORE, RequestType.FLOOD, RequestType.RECONCILE, RequestType.FETCH);
+
+    private final Environment environment;
+    private final NetworkDefinition network;
+    private final RecordKey routerKey;
+    private final MembershipView membership;
+    private final Channel directChannel;
+    private final int maxRecordCount;
+    private @Nullable Replica replica;
+
+    public FloodfillServer(
+            Environment environment,
+            NetworkDefinition network,
+            RecordKey routerKey,
+            MembershipView membership,
+            Channel directChannel,
+            int maxRecordCount) {
+        this.environment = environment;
+        this.network = network;
+        this.routerKey = routerKey;
+        this.membership = membership;
+        this.directChannel = directChannel;
+        this.maxRecordCount = maxRecordCount;
+    }
+
+    public void start() {
+        membership.addListener(this::handleMembershipChange);
+        handleMembershipChange();
+    }
+
+    @Override
+    public void handleRequest(IncomingRequest request) {
+        if (replica == null) {
+            request.refuse(new DirectoryReply.NotReady().encode());
+            return;
+        }
+        RequestType type = RequestType.of(request.getPayload());
+        switch (type) {
+            case LOOKUP -> replica.lookupHandler.handleRequest(request);
+            case STORE, FLOOD -> replica.storeHandler.handleRequest(request);
+            case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
+            case FETCH -> replica.reconciliationHandler.handleFetch(request);
+            default ->
+                throw new IllegalArgumentException("request type is " + type + ", expected one of " + REQUEST_TYPES);
+        }
+    }
+
+    /** Returns a live, unmodifiable view of the durable records, expired ones included. */
+    public Map<RoutingKey, SignedRecord> getRecords() {
+        return replica == null ? Map.of() : replica.store.getRecords();
+    }
+
+    /** Returns whether the floodfill refuses lookups because it distrusts its whole state (R7). */
+    public boolean isCatchingUp() {
+        return replica != null && replica.readinessTracker.isCatchingUp();
+    }
+
+    private void handleMembershipChange() {
+        if (replica == null && membership.getWriteTables().stream().anyMatch(table -> table.contains(routerKey))) {
+            replica = createReplica();
+        }
+        if (replica != null) {
+            replica.readinessTracker.handleMembershipChange();
+        }
+    }
+
+    private Replica createReplica() {
+        RecordStore store = new RecordStore(environment, network.parameters(), maxRecordCount);
+        Placement placement = new Placement(membership, routerKey);
+        RecordAdmission admission = new RecordAdmission(environment, network);
+        Reconciler reconciler =
+                new Reconciler(environment, directChannel, membership, admission, store, routerKey.getPosition());
+        ReadinessTracker readinessTracker =
+                new ReadinessTracker(environment, network.parameters(), membership, placement, reconciler);
+        Flooder flooder = new Flooder(environment.scheduler(), directChannel, placement, store);
+        return new Replica(
+                store,
+                readinessTracker,
+                new LookupHandler(environment.metrics(), store, readinessTracker),
+                new StoreHandler(environment, admission, placement, store, flooder),
+                new ReconciliationHandler(environment.crypto(), placement, store));
+    }
+
+    private record Replica(
+            RecordStore store,
+            ReadinessTracker readinessTracker,
+            LookupHandler lookupHandler,
+            StoreHandler storeHandler,
+            ReconciliationHandler reconciliationHandler) {}
+}

@@ -1,0 +1,67 @@
+package net.redwater.netdb.core.floodfill;
+
+import java.util.List;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.routing.ReplicaRange;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.Endpoint;
+
+/** This floodfill's share of the key space, and its peers, in every table that a publisher may be using (R8). */
+final class Placement {
+    private final MembershipView membership;
+    private final RecordKey routerKey;
+    private List<FloodfillTable> tables = List.of();
+    private List<ReplicaRange> ranges = List.of();
+
+    Placement(MembershipView membership, RecordKey routerKey) {
+        this.membership = membership;
+        this.routerKey = routerKey;
+    }
+
+    boolean isSelf(Contact contact) {
+        return contact.routerKey().equals(routerKey);
+    }
+
+    ReplicaRange getRange(FloodfillTable table) {
+        return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
+    }
+
+    boolean isWriteReplica(RoutingKey routingKey) {
+        List<FloodfillTable> writeTables = membership.getWriteTables();
+        if (!writeTables.equals(tables)) {
+            tables = List.copyOf(writeTables);
+            ranges = tables.stream().map(this::getRange).toList();
+        }
+        return ranges.stream().anyMatch(range -> range.contains(routingKey));
+    }
+
+    /** Returns the other replicas of {@code routingKey}, those of the newest table first. */
+    List<Contact> getWritePeers(RoutingKey routingKey) {
+        return ReplicaGroups.findMembers(membership.getWriteTables(), routingKey).stream()
+                .filter(member -> !isSelf(member))
+                .limit(Request.MAX_TARGETS)
+                .toList();
+    }
+
+    /** Returns the other floodfills that hold a key of {@code range} in one of {@code sourceTables}. */
+    List<Contact> findPeers(List<FloodfillTable> sourceTables, ReplicaRange range) {
+        return sourceTables.stream()
+                .flatMap(table -> table.findReplicas(range).stream())
+                .distinct()
+                .filter(contact -> !isSelf(contact))
+                .toList();
+    }
+
+    /** Returns whether the floodfill at {@code position} has the endpoint {@code source}. */
+    boolean isFloodfill(long position, Endpoint source) {
+        return membership.getWriteTables().stream()
+                .map(table -> table.findFloodfill(position))
+                .anyMatch(floodfill ->
+                        floodfill != null && floodfill.contact().endpoint().equals(source));
+    }
+}

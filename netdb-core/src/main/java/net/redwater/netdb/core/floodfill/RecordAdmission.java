@@ -1,0 +1,48 @@
+package net.redwater.netdb.core.floodfill;
+
+import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordValidator;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+
+/** Decides whether received bytes may be stored under a routing key as at least the version that was announced. */
+final class RecordAdmission {
+    private final Environment environment;
+    private final NetworkDefinition network;
+    private final RecordValidator validator;
+
+    RecordAdmission(Environment environment, NetworkDefinition network) {
+        this.environment = environment;
+        this.network = network;
+        validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
+    }
+
+    SignedRecord admitPublished(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
+            throws InvalidRecordException {
+        return requireMatch(routingKey, announcedStamp, validator.validateLive(bytes));
+    }
+
+    /** Also admits an expired record, which must keep superseding older versions on every replica (R2). */
+    SignedRecord admitReplicated(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
+            throws InvalidRecordException {
+        SignedRecord record = requireMatch(routingKey, announcedStamp, validator.validateAuthentic(bytes));
+        if (!network.parameters()
+                .isRetained(record.getHeader(), environment.clock().getWallTimeMillis())) {
+            throw new InvalidRecordException(RejectionReason.EXPIRED);
+        }
+        return record;
+    }
+
+    private SignedRecord requireMatch(RoutingKey routingKey, VersionStamp announcedStamp, SignedRecord record)
+            throws InvalidRecordException {
+        if (announcedStamp.isNewerThan(record.getStamp())
+                || !network.getRoutingKeys(environment.crypto(), record).contains(routingKey)) {
+            throw new InvalidRecordException(RejectionReason.WRONG_KEY);
+        }
+        return record;
+    }
+}
