@@ -1,0 +1,43 @@
+package net.redwater.netdb.testbed.driver;
+
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Storage;
+
+/**
+ * One router's machine, which outlives the router's crashes. Faults and the link model are the driver's job. Except for
+ * {@link #start}, methods are called on the router's thread, which is where all tasks and callbacks run.
+ */
+public interface RouterHost {
+    /** Receives the datagrams that arrive at a router's machine. */
+    @FunctionalInterface
+    interface DatagramReceiver {
+        void handleDatagram(int sourceIndex, byte[] datagram);
+    }
+
+    /** Runs {@code firstTask} on the router's thread, and from then on passes datagrams to {@code receiver}. */
+    void start(DatagramReceiver receiver, Runnable firstTask);
+
+    /** Returns true time, on the time base of {@link ScenarioHost#getTimeMicros}. It never decreases. */
+    long getTimeMicros();
+
+    /** Runs {@code task} at {@code timeMicros}, or soon if that has passed, and never before this call returns. */
+    Cancellable scheduleAt(long timeMicros, Runnable task);
+
+    RandomGenerator getRandom();
+
+    CryptoSuite getCrypto();
+
+    /** Delivers {@code datagram} to another router's machine after {@code delayMicros}. */
+    void send(int destinationIndex, byte[] datagram, long delayMicros);
+
+    /** Returns one of the machine's disks. A disk is empty until it is written or copied to. */
+    Storage openDisk(int diskIndex);
+
+    /** Copies the synced content of one disk to another that is empty. */
+    void copyDisk(int sourceDiskIndex, int targetDiskIndex);
+
+    /** Drops the writes that have not been synced, as a power loss does. The driver ignores their callbacks. */
+    void discardUnsyncedWrites();
+}

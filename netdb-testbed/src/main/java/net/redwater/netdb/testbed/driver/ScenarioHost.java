@@ -1,0 +1,26 @@
+package net.redwater.netdb.testbed.driver;
+
+/** The threads, network and disks on which a scenario runs. Called by the one thread that runs the driver. */
+public interface ScenarioHost {
+    /** Returns true time, which is {@link net.redwater.netdb.testbed.plan.Plan#START_MICROS} when the run starts. */
+    long getTimeMicros();
+
+    /** Returns whether this host runs the router at {@code routerIndex}. */
+    default boolean isLocal(int routerIndex) {
+        return true;
+    }
+
+    /** Called once for each local router, in index order, before the first {@link #runUntil}. */
+    RouterHost createRouterHost(int routerIndex);
+
+    /** Lets the routers run until {@code timeMicros}. Throws if a task of a router has thrown. */
+    void runUntil(long timeMicros);
+
+    /** Returns the CPU time that the process has used, or 0 where results must not depend on the machine. */
+    default long getCpuMicros() {
+        return 0;
+    }
+
+    /** Ends the run. Afterwards no task runs, and the caller may read the state of all routers. */
+    void stop();
+}

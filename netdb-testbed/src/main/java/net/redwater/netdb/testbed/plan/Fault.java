@@ -1,0 +1,47 @@
+package net.redwater.netdb.testbed.plan;
+
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import net.redwater.netdb.testbed.scenario.DiskState;
+import net.redwater.netdb.testbed.scenario.Interval;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An interval during which one router is faulty. A router that quits has a permanent crash. Faults may overlap.
+ *
+ * @param disk what the router finds when a crash ends; {@link DiskState#KEPT} for other kinds
+ * @param mode the behavior of a hostile router; null for other kinds
+ */
+public record Fault(
+        int routerIndex,
+        Kind kind,
+        Interval interval,
+        DiskState disk,
+        @Nullable MisbehaviorMode mode) {
+    /** What is wrong with the router. */
+    public enum Kind {
+        CRASH,
+        PAUSE,
+        PARTITION,
+        HOSTILE_FLOODFILL,
+        HOSTILE_RELAY
+    }
+
+    /** Creates a fault that has no mode and keeps the disk. */
+    public static Fault of(int routerIndex, Kind kind, Interval interval) {
+        return new Fault(routerIndex, kind, interval, DiskState.KEPT, null);
+    }
+
+    public boolean isHostile() {
+        return mode != null;
+    }
+
+    /** Returns whether the router leaves the network for good. */
+    public boolean isDeparture() {
+        return kind == Kind.CRASH && interval.isPermanent();
+    }
+
+    /** Returns whether the router issues no lookups meanwhile. A partitioned router is unaware, so it carries on. */
+    public boolean suspendsLookups() {
+        return kind != Kind.PARTITION;
+    }
+}

@@ -1,0 +1,10 @@
+package net.redwater.netdb.testbed.scenario;
+
+/** What a crashed router finds on its disk when it restarts. */
+public enum DiskState {
+    /** Every write that was synced before the crash. */
+    KEPT,
+    /** A backup from the start of the warmup. */
+    OLD,
+    EMPTY
+}

@@ -1,0 +1,133 @@
+package net.redwater.netdb.testbed.scenario;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import net.redwater.netdb.router.toml.TomlSection;
+import net.redwater.netdb.router.toml.TomlValue;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+
+/** Parses {@code [[event]]} tables. Each kind asks for its own keys only, so that any other key is refused. */
+final class EventParser {
+    private static final double MAX_LOAD_FACTOR = 1000;
+
+    private enum Kind {
+        CRASH,
+        PAUSE,
+        PARTITION,
+        MISBEHAVE,
+        SYBIL,
+        JOIN,
+        CHURN,
+        ROTATE,
+        FLASH_CROWD,
+        LOAD,
+        RETIRE
+    }
+
+    private final long durationMillis;
+    private final int serviceCount;
+
+    EventParser(long durationMillis, int serviceCount) {
+        this.durationMillis = durationMillis;
+        this.serviceCount = serviceCount;
+    }
+
+    ScenarioEvent parseEvent(TomlSection section) {
+        Kind kind = section.get("kind").asEnum(Kind.class);
+        Interval interval = parseInterval(section, kind);
+        return switch (kind) {
+            case CRASH ->
+                new ScenarioEvent.Crash(interval, parseSelection(section), section.getEnum("disk", DiskState.KEPT));
+            case PAUSE -> new ScenarioEvent.Pause(interval, parseSelection(section));
+            case PARTITION -> new ScenarioEvent.Partition(interval, parseSelection(section));
+            case MISBEHAVE -> new ScenarioEvent.Misbehave(interval, parseSelection(section), parseMode(section));
+            case SYBIL -> parseSybil(section, interval);
+            case JOIN -> new ScenarioEvent.Join(interval, parseRole(section), parseCount(section.get("count")));
+            case CHURN ->
+                new ScenarioEvent.Churn(
+                        interval,
+                        parseRole(section),
+                        section.get("percent_per_minute").asDouble(0, 1000));
+            case ROTATE -> new ScenarioEvent.Rotate(interval);
+            case FLASH_CROWD ->
+                new ScenarioEvent.FlashCrowd(
+                        interval,
+                        parseRank(section.get("target")),
+                        section.get("percent").asDouble(0, 100));
+            case LOAD ->
+                new ScenarioEvent.Load(
+                        interval,
+                        section.getDouble("lookup_factor", 0, MAX_LOAD_FACTOR, 1),
+                        section.getDouble("publish_factor", 0, MAX_LOAD_FACTOR, 1));
+            case RETIRE -> parseRetire(section, interval);
+        };
+    }
+
+    private Interval parseInterval(TomlSection section, Kind kind) {
+        long fromMillis = section.get("at").asDurationMillis(0, durationMillis);
+        // Epochs never decrease, so a rotation cannot be undone.
+        Optional<TomlValue> duration = kind == Kind.ROTATE ? Optional.empty() : section.find("duration");
+        return new Interval(
+                fromMillis,
+                duration.map(value -> fromMillis + value.asDurationMillis(1, ScenarioFile.MAX_DURATION_MILLIS))
+                        .orElse(Interval.NEVER));
+    }
+
+    private Selection parseSelection(TomlSection section) {
+        requireExactlyOne(section, "count", "percent");
+        return new Selection(
+                parseRole(section),
+                section.find("count").map(EventParser::parseCount).orElse(0),
+                section.getDouble("percent", 0, 100, 0),
+                section.find("closest_to").map(this::parseRank).orElse(0));
+    }
+
+    private ScenarioEvent parseSybil(TomlSection section, Interval interval) {
+        List<Integer> targetRanks = parseRanks(section.get("targets"));
+        return new ScenarioEvent.Sybil(
+                interval,
+                section.get("count").asInt(targetRanks.size(), ScenarioFile.MAX_ROUTER_COUNT),
+                targetRanks,
+                parseMode(section),
+                section.getBoolean("aged", false));
+    }
+
+    private ScenarioEvent parseRetire(TomlSection section, Interval interval) {
+        requireExactlyOne(section, "targets", "percent");
+        return new ScenarioEvent.Retire(
+                interval,
+                section.find("targets").map(this::parseRanks).orElse(List.of()),
+                section.getDouble("percent", 0, 100, 0));
+    }
+
+    private List<Integer> parseRanks(TomlValue value) {
+        List<Integer> ranks = value.asList().stream().map(this::parseRank).toList();
+        if (ranks.isEmpty() || Set.copyOf(ranks).size() < ranks.size()) {
+            throw value.createError("expected one or more distinct ranks, got " + ranks);
+        }
+        return ranks;
+    }
+
+    private int parseRank(TomlValue value) {
+        return value.asInt(1, serviceCount);
+    }
+
+    private static int parseCount(TomlValue value) {
+        return value.asInt(0, ScenarioFile.MAX_ROUTER_COUNT);
+    }
+
+    private static Role parseRole(TomlSection section) {
+        return section.get("role").asEnum(Role.class);
+    }
+
+    private static MisbehaviorMode parseMode(TomlSection section) {
+        return section.get("mode").asEnum(MisbehaviorMode.class);
+    }
+
+    private static void requireExactlyOne(TomlSection section, String firstKey, String secondKey) {
+        if (section.find(firstKey).isPresent() == section.find(secondKey).isPresent()) {
+            throw section.createError(firstKey, "expected exactly one of " + firstKey + " and " + secondKey);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package net.redwater.netdb.testbed.scenario;
+
+import java.util.List;
+import java.util.Locale;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+
+/** One {@code [[event]]} table. It takes effect at the start of its interval and is undone at the end. */
+public sealed interface ScenarioEvent {
+    Interval interval();
+
+    /** Returns the value of the {@code kind} key, which is the record's name in snake case. */
+    default String getKind() {
+        return getClass().getSimpleName().replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+    }
+
+    /** Routers lose their memory and their unsynced writes. */
+    record Crash(Interval interval, Selection selection, DiskState disk) implements ScenarioEvent {}
+
+    /** Routers are frozen. */
+    record Pause(Interval interval, Selection selection) implements ScenarioEvent {}
+
+    /** Routers, as a group, are cut off from the rest. */
+    record Partition(Interval interval, Selection selection) implements ScenarioEvent {}
+
+    /** Routers mistreat directory requests, tunnel traffic or both, depending on the selected role. */
+    record Misbehave(Interval interval, Selection selection, MisbehaviorMode mode) implements ScenarioEvent {}
+
+    /** New hostile floodfills, divided among {@code targetRanks}, arrive next to those services' routing keys. */
+    record Sybil(Interval interval, int count, List<Integer> targetRanks, MisbehaviorMode mode, boolean aged)
+            implements ScenarioEvent {}
+
+    /** New routers start from the seeds alone. */
+    record Join(Interval interval, Role role, int count) implements ScenarioEvent {}
+
+    /** Routers quit abruptly at a steady rate, and new identities replace them. */
+    record Churn(Interval interval, Role role, double percentPerMinute) implements ScenarioEvent {}
+
+    /** Every routing key rotates. */
+    record Rotate(Interval interval) implements ScenarioEvent {}
+
+    /** One service gets {@code percent} of all lookups. */
+    record FlashCrowd(Interval interval, int targetRank, double percent) implements ScenarioEvent {}
+
+    /** The rates are multiplied, on top of any other load event. */
+    record Load(Interval interval, double lookupFactor, double publishFactor) implements ScenarioEvent {}
+
+    /** The services of {@code targetRanks}, or else {@code percent} of all services, stop publishing. */
+    record Retire(Interval interval, List<Integer> targetRanks, double percent) implements ScenarioEvent {}
+}

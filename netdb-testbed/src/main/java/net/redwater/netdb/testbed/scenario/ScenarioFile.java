@@ -1,0 +1,113 @@
+package net.redwater.netdb.testbed.scenario;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.EpochSchedule;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.router.toml.TomlFile;
+import net.redwater.netdb.router.toml.TomlSection;
+import net.redwater.netdb.router.toml.TomlValue;
+
+/** Parses scenario files. An unknown key or a bad value throws {@link ConfigurationException} with its line. */
+public final class ScenarioFile {
+    static final int MAX_ROUTER_COUNT = 1_000_000;
+    static final long MAX_DURATION_MILLIS = Duration.ofDays(30).toMillis();
+
+    private static final int MAX_SERVICE_COUNT = 10_000_000;
+    private static final long SECOND_MILLIS = 1000;
+    private static final long DEFAULT_REPUBLISH_INTERVAL_MILLIS = 600_000;
+
+    private ScenarioFile() {}
+
+    public static Scenario read(Path file) throws IOException {
+        return TomlFile.read(file, ScenarioFile::parseScenario);
+    }
+
+    /** Parses {@code text}; error messages name it {@code sourceName}. */
+    public static Scenario parse(String sourceName, String text) {
+        return TomlFile.parse(sourceName, text, ScenarioFile::parseScenario);
+    }
+
+    private static Scenario parseScenario(TomlSection root) {
+        long durationMillis = root.get("duration").asDurationMillis(SECOND_MILLIS, MAX_DURATION_MILLIS);
+        NetworkSettings network = parseNetwork(root.getSection("network"));
+        EventParser eventParser = new EventParser(durationMillis, network.serviceCount());
+        return new Scenario(
+                root.getLong("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1),
+                parseDuration(root, "setup", SECOND_MILLIS, 0),
+                parseDuration(root, "warmup", 0, 0),
+                durationMillis,
+                network,
+                parseLoad(root.getSection("load")),
+                root.getSections("event").stream().map(eventParser::parseEvent).toList());
+    }
+
+    private static NetworkSettings parseNetwork(TomlSection section) {
+        NetworkParameters defaults = NetworkParameters.createDefault(0);
+        int routerCount = section.get("routers").asInt(ReplicaGroups.MIN_REPLICA_COUNT, MAX_ROUTER_COUNT);
+        TomlSection uplink = section.getSection("uplink_kbytes_per_second");
+        return new NetworkSettings(
+                routerCount,
+                section.get("floodfills").asInt(ReplicaGroups.MIN_REPLICA_COUNT, routerCount),
+                section.get("services").asInt(1, MAX_SERVICE_COUNT),
+                parseDuration(section, "probation", 0, defaults.probationMillis()),
+                parseRange(section, "link_rtt_ms", 0, 60_000),
+                section.getDouble("loss_percent", 0, 100, 0),
+                parseDuration(section, "clock_skew", 0, 0),
+                parseDuration(section, "max_clock_skew", SECOND_MILLIS, defaults.maxClockSkewMillis()),
+                section.getDouble("firewalled_percent", 0, 100, 0),
+                section.getDouble("known_floodfill_percent", 0, 100, 100),
+                parseRange(uplink, "floodfill", 1, 1_000_000),
+                parseRange(uplink, "relay", 1, 1_000_000),
+                parseRotation(section));
+    }
+
+    private static EpochSchedule.Periodic parseRotation(TomlSection section) {
+        long periodMillis =
+                parseDuration(section, "rotation_period", SECOND_MILLIS, EpochSchedule.DEFAULT.periodMillis());
+        long spreadMillis = section.find("rotation_spread")
+                .map(value -> value.asDurationMillis(0, periodMillis))
+                .orElse(periodMillis);
+        return new EpochSchedule.Periodic(periodMillis, spreadMillis);
+    }
+
+    private static LoadSettings parseLoad(TomlSection section) {
+        LoadSettings load = new LoadSettings(
+                section.get("lookups_per_second").asDouble(0, 1_000_000),
+                section.getDouble("zipf_exponent", 0, 10, 1),
+                section.getDouble("router_lookup_percent", 0, 100, 0),
+                section.getDouble("missing_key_percent", 0, 100, 0),
+                parseDuration(section, "republish_interval", SECOND_MILLIS, DEFAULT_REPUBLISH_INTERVAL_MILLIS),
+                section.getDouble("early_republish_percent", 0, 100, 0),
+                parseRange(section, "record_bytes", 1, SignedRecord.MAX_BYTES));
+        if (load.routerLookupPercent() + load.missingKeyPercent() > 100) {
+            throw section.createError(
+                    "missing_key_percent",
+                    "expected at most 100 together with router_lookup_percent, got " + load.missingKeyPercent() + " + "
+                            + load.routerLookupPercent());
+        }
+        return load;
+    }
+
+    private static long parseDuration(TomlSection section, String key, long minMillis, long defaultMillis) {
+        return section.find(key)
+                .map(value -> value.asDurationMillis(minMillis, MAX_DURATION_MILLIS))
+                .orElse(defaultMillis);
+    }
+
+    private static Range parseRange(TomlSection section, String key, double lowerBound, double upperBound) {
+        if (section.find(key).isEmpty()) {
+            return Range.NONE;
+        }
+        List<TomlValue> bounds = section.getList(key);
+        if (bounds.size() != 2) {
+            throw section.createError(key, "expected [min, max], got an array of length " + bounds.size());
+        }
+        double min = bounds.get(0).asDouble(lowerBound, upperBound);
+        return new Range(min, bounds.get(1).asDouble(min, upperBound));
+    }
+}
