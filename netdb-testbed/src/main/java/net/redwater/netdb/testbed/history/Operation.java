@@ -1,0 +1,28 @@
+package net.redwater.netdb.testbed.history;
+
+/**
+ * One lookup or publish.
+ *
+ * @param scheduledMicros when the open-loop load was due to start it; latency counts from here
+ * @param version the version that was published or found, or 0
+ * @param expiresAtMillis the expiry of the record that was saved or found, or 0
+ * @param bodyChecksum the CRC-32C of the body that was published or found, or 0
+ * @param clockOffsetMillis the router's clock minus the host's at {@code endMicros}
+ */
+public record Operation(
+        int routerIndex,
+        KeyId key,
+        long scheduledMicros,
+        long startMicros,
+        long endMicros,
+        Outcome outcome,
+        long version,
+        long expiresAtMillis,
+        int bodyChecksum,
+        long clockOffsetMillis) {
+
+    /** Returns what the router's clock showed when the operation ended. */
+    public long getEndWallTimeMillis() {
+        return endMicros / 1000 + clockOffsetMillis;
+    }
+}

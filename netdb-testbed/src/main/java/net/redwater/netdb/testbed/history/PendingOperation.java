@@ -1,0 +1,65 @@
+package net.redwater.netdb.testbed.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.RecordBody;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+
+/** An operation that has started and has no result yet. */
+final class PendingOperation {
+    private final int routerIndex;
+    private final KeyId key;
+    private final long scheduledMicros;
+    private final long startMicros;
+    private long version;
+    private long expiresAtMillis;
+    private int bodyChecksum;
+
+    PendingOperation(int routerIndex, KeyId key, long scheduledMicros, long startMicros) {
+        this.routerIndex = routerIndex;
+        this.key = key;
+        this.scheduledMicros = Math.min(scheduledMicros, startMicros);
+        this.startMicros = startMicros;
+    }
+
+    void setVersion(long version) {
+        this.version = version;
+    }
+
+    void setRecord(SignedRecord record) {
+        version = record.getStamp().version();
+        expiresAtMillis = record.getHeader().expiresAtMillis();
+    }
+
+    void setBody(RecordBody body) {
+        CRC32C checksum = new CRC32C();
+        checksum.update((body instanceof ServiceRecord service ? restoreDefaultExpiries(service) : body).encode());
+        bodyChecksum = (int) checksum.getValue();
+    }
+
+    /** A client replaces {@link EntryPoint#RECORD_EXPIRY} by the record's expiry; this undoes that for comparison. */
+    private ServiceRecord restoreDefaultExpiries(ServiceRecord service) {
+        List<EntryPoint> entryPoints = new ArrayList<>(service.entryPoints());
+        entryPoints.replaceAll(entryPoint -> entryPoint.expiresAtMillis() == expiresAtMillis
+                ? new EntryPoint(entryPoint.gateway(), entryPoint.tunnelId(), EntryPoint.RECORD_EXPIRY)
+                : entryPoint);
+        return new ServiceRecord(entryPoints, service.options());
+    }
+
+    Operation complete(Outcome outcome, long endMicros, long clockOffsetMillis) {
+        return new Operation(
+                routerIndex,
+                key,
+                scheduledMicros,
+                startMicros,
+                endMicros,
+                outcome,
+                version,
+                expiresAtMillis,
+                bodyChecksum,
+                clockOffsetMillis);
+    }
+}

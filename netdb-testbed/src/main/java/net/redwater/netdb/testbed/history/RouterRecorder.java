@@ -1,0 +1,176 @@
+package net.redwater.netdb.testbed.history;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.RecordBody;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+
+/** The history of one router, kept across its restarts. Only the router's thread may record. */
+public final class RouterRecorder {
+    private final int routerIndex;
+    private final LongSupplier clockMicros;
+    private final OperationLog lookups = new OperationLog();
+    private final OperationLog publishes = new OperationLog();
+    private final Map<PendingOperation, OperationLog> pendingOperations = new LinkedHashMap<>();
+    private final ReplicaLog replicaLog = new ReplicaLog();
+    private final TrafficLog trafficLog;
+    private final TrafficMonitor trafficMonitor;
+    private final AnonymityMonitor anonymityMonitor;
+    private LongSupplier wallClockMillis;
+
+    RouterRecorder(int routerIndex, LongSupplier clockMicros, TrafficLog trafficLog) {
+        this.routerIndex = routerIndex;
+        this.clockMicros = clockMicros;
+        this.trafficLog = trafficLog;
+        trafficMonitor = new TrafficMonitor(trafficLog);
+        anonymityMonitor = new AnonymityMonitor(clockMicros);
+        wallClockMillis = () -> clockMicros.getAsLong() / 1000;
+    }
+
+    /** Returns the environment to give the router: the same, with its datagrams and ephemeral keys observed. */
+    public Environment observe(Environment environment) {
+        wallClockMillis = environment.clock()::getWallTimeMillis;
+        Transport transport = (destination, datagram) -> {
+            trafficMonitor.handleSent(destination, datagram);
+            anonymityMonitor.handleSent(destination, datagram);
+            environment.transport().send(destination, datagram);
+        };
+        return new Environment(
+                environment.clock(),
+                environment.scheduler(),
+                environment.random(),
+                anonymityMonitor.observe(environment.crypto()),
+                transport,
+                environment.storage(),
+                environment.metrics());
+    }
+
+    /** Returns the interceptors to give the router: the same, inside those that observe its requests. */
+    public Interceptors observe(Interceptors interceptors) {
+        return new Interceptors() {
+            @Override
+            public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                RequestHandler intercepted = interceptors.interceptHandler(type, handler);
+                return request -> {
+                    anonymityMonitor.handlePayload(request.getPayload());
+                    intercepted.handleRequest(request);
+                };
+            }
+
+            @Override
+            public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
+                return anonymityMonitor.observe(interceptors.interceptPool(pool, directChannel));
+            }
+        };
+    }
+
+    /** Records a datagram immediately before the router handles it. */
+    public void recordReceived(Endpoint source, byte[] datagram) {
+        anonymityMonitor.handleReceived(datagram);
+    }
+
+    /** Records the start of a lookup, and returns the callback that records its result. */
+    public Consumer<OperationResult> beginLookup(KeyId key, long scheduledMicros) {
+        PendingOperation lookup = beginOperation(lookups, key, scheduledMicros);
+        return anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(lookup, result));
+    }
+
+    /** Runs and records {@code publish}, which takes the callback for its result and returns the published version. */
+    public void recordPublish(
+            KeyId key, long scheduledMicros, RecordBody body, ToLongFunction<Consumer<OperationResult>> publish) {
+        PendingOperation operation = beginOperation(publishes, key, scheduledMicros);
+        operation.setBody(body);
+        operation.setVersion(publish.applyAsLong(
+                anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result))));
+    }
+
+    public void recordSnapshot(Map<RoutingKey, SignedRecord> records) {
+        replicaLog.addSnapshot(records, clockMicros.getAsLong(), wallClockMillis.getAsLong());
+    }
+
+    /** Records that this floodfill has told a peer that {@code version} is on its disk. */
+    public void recordAcknowledgement(RoutingKey routingKey, long version) {
+        replicaLog.addAcknowledgement(routingKey.position(), version, clockMicros.getAsLong());
+    }
+
+    /** Records that the router has crashed or quit, which abandons its pending operations. */
+    public void recordStop() {
+        endPendingOperations(Outcome.ABANDONED);
+    }
+
+    public int getRouterIndex() {
+        return routerIndex;
+    }
+
+    /** Visits the lookups in the order in which they ended. */
+    public void forEachLookup(Consumer<Operation> visitor) {
+        lookups.forEach(visitor);
+    }
+
+    public ReplicaLog getReplicaLog() {
+        return replicaLog;
+    }
+
+    public List<Leak> getLeaks() {
+        return anonymityMonitor.getLeaks();
+    }
+
+    /** Returns the bytes sent in a half-open range of Unix seconds. */
+    public long getSentBytes(long fromSecond, long untilSecond) {
+        return trafficLog.getSentBytes(fromSecond, untilSecond);
+    }
+
+    void forEachPublish(Consumer<Operation> visitor) {
+        publishes.forEach(visitor);
+    }
+
+    void finish() {
+        endPendingOperations(Outcome.UNFINISHED);
+        trafficLog.flush();
+    }
+
+    private PendingOperation beginOperation(OperationLog log, KeyId key, long scheduledMicros) {
+        PendingOperation operation = new PendingOperation(routerIndex, key, scheduledMicros, clockMicros.getAsLong());
+        pendingOperations.put(operation, log);
+        return operation;
+    }
+
+    private void recordResult(PendingOperation operation, OperationResult result) {
+        OperationLog log = pendingOperations.remove(operation);
+        if (log == null) {
+            // A router that is stopping may still fail the operations that recordStop has abandoned.
+            return;
+        }
+        if (result instanceof OperationResult.Found found) {
+            operation.setRecord(found.record());
+            operation.setBody(found.body());
+        } else if (result instanceof OperationResult.Saved saved) {
+            operation.setRecord(saved.record());
+        }
+        endOperation(operation, log, Outcome.of(result));
+    }
+
+    private void endPendingOperations(Outcome outcome) {
+        pendingOperations.forEach((operation, log) -> endOperation(operation, log, outcome));
+        pendingOperations.clear();
+    }
+
+    private void endOperation(PendingOperation operation, OperationLog log, Outcome outcome) {
+        long nowMicros = clockMicros.getAsLong();
+        log.append(operation.complete(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000));
+    }
+}
