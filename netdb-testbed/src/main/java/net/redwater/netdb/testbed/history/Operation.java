@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.history;
 
+import net.redwater.netdb.core.client.OperationResult;
+
 /**
  * One lookup or publish.
  *
@@ -20,6 +22,15 @@ public record Operation(
         long expiresAtMillis,
         int bodyChecksum,
         long clockOffsetMillis) {
+
+    public boolean isFound() {
+        return outcome.getStatus() == OperationResult.Status.FOUND;
+    }
+
+    /** Returns what the router's clock showed when the operation started. */
+    public long getStartWallTimeMillis() {
+        return startMicros / 1000 + clockOffsetMillis;
+    }
 
     /** Returns what the router's clock showed when the operation ended. */
     public long getEndWallTimeMillis() {

@@ -27,7 +27,6 @@ public final class ReplicaLog {
     private final VarintLog log = new VarintLog();
     private long[] previousPositions = new long[0];
     private long[] previousVersions = new long[0];
-    private boolean hasSnapshots;
 
     ReplicaLog() {}
 
@@ -52,11 +51,6 @@ public final class ReplicaLog {
         log.append(SNAPSHOT).append(timeMicros).append(wallTimeMillis);
         previousPositions = positions;
         previousVersions = versions;
-        hasSnapshots = true;
-    }
-
-    public boolean hasSnapshots() {
-        return hasSnapshots;
     }
 
     public void replay(Visitor visitor) {

@@ -134,7 +134,7 @@ public final class RouterRecorder {
         return trafficLog.getSentBytes(fromSecond, untilSecond);
     }
 
-    void forEachPublish(Consumer<Operation> visitor) {
+    public void forEachPublish(Consumer<Operation> visitor) {
         publishes.forEach(visitor);
     }
 

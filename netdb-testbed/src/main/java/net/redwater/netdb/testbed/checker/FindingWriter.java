@@ -1,0 +1,93 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import net.redwater.netdb.testbed.history.Leak;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.PartialReport;
+import org.jspecify.annotations.Nullable;
+
+/** Adds findings to a report, each with what it takes to debug it: key, times, versions, replicas and their faults. */
+final class FindingWriter {
+    private final GroundTruth truth;
+    private final PartialReport report;
+
+    FindingWriter(GroundTruth truth, PartialReport report) {
+        this.truth = truth;
+        this.report = report;
+    }
+
+    /** {@code publish} is the one that {@code operation} was compared with, if any. */
+    void addOperation(FindingKind kind, String problem, Operation operation, @Nullable Operation publish) {
+        add(kind, 1, operation.startMicros(), () -> {
+            Neighborhood neighborhood =
+                    truth.getKeyHistory(operation.key()).getNeighborhoodAt(operation.getStartWallTimeMillis());
+            return problem + " for " + operation.key() + ": " + formatOperation(operation)
+                    + (publish == null ? "" : "; publish: " + formatOperation(publish))
+                    + formatClosest(neighborhood, operation.endMicros());
+        });
+    }
+
+    void addSnapshot(FindingKind kind, String problem, HeldVersion held, Operation publish) {
+        add(
+                kind,
+                1,
+                held.timeMicros(),
+                () -> problem + " for " + publish.key() + ": floodfill " + formatRouter(held.replica())
+                        + " holds " + (held.version() == 0 ? "no record" : "version " + held.version())
+                        + " at " + formatTime(held.timeMicros()) + "; publish: " + formatOperation(publish)
+                        + formatClosest(held.neighborhood(), held.timeMicros()));
+    }
+
+    void addLeak(int routerIndex, Leak leak) {
+        add(
+                FindingKind.ANONYMITY,
+                leak.count(),
+                leak.firstTimeMicros(),
+                () -> leak.kind() + " on router " + routerIndex + ", count " + leak.count() + ", first at "
+                        + formatTime(leak.firstTimeMicros()) + ": " + leak.detail());
+    }
+
+    String formatTime(long timeMicros) {
+        return String.format(Locale.ROOT, "%.3f s", report.measurement().toSeconds(timeMicros));
+    }
+
+    private void add(FindingKind kind, long count, long timeMicros, Supplier<String> description) {
+        report.findings().add(kind, count, report.measurement().toSeconds(timeMicros), description);
+    }
+
+    private String formatOperation(Operation operation) {
+        return "router " + formatRouter(truth.getRouter(operation.routerIndex()))
+                + " from " + formatTime(operation.scheduledMicros()) + " to " + formatTime(operation.endMicros())
+                + " " + operation.outcome()
+                + (operation.version() == 0 ? "" : " version " + operation.version())
+                + (operation.expiresAtMillis() == 0
+                        ? ""
+                        : " expiring at " + formatTime(operation.expiresAtMillis() * 1000))
+                + " (clock offset " + operation.clockOffsetMillis() + " ms)";
+    }
+
+    private String formatClosest(Neighborhood neighborhood, long timeMicros) {
+        return "; closest to " + HexFormat.of().toHexDigits(neighborhood.position()) + ": "
+                + neighborhood.getClosest(timeMicros).stream()
+                        .map(this::formatRouter)
+                        .collect(Collectors.joining(", "));
+    }
+
+    private String formatRouter(RouterTimeline router) {
+        List<String> notes = new ArrayList<>();
+        if (router.isFloodfill() && router.establishedMicros() > 0) {
+            notes.add("established at " + formatTime(router.establishedMicros()));
+        }
+        for (FaultInterval fault : router.faults()) {
+            notes.add(fault.description() + " from " + formatTime(fault.fromMicros())
+                    + (fault.untilMicros() == FaultInterval.NEVER ? "" : " to " + formatTime(fault.untilMicros())));
+        }
+        return router.index() + (notes.isEmpty() ? "" : " " + notes);
+    }
+}

@@ -1,0 +1,54 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.PublishHistory;
+
+/** What the checker knows to be true: the scenario's routers and faults, and the publishes of all hosts. */
+final class GroundTruth {
+    private final List<RouterTimeline> routers;
+    private final KeySpace keySpace;
+    private final FloodfillTrie floodfills;
+    private final Map<KeyId, KeyHistory> publishedKeys = new LinkedHashMap<>();
+
+    /** {@code routers} is ordered by router index. */
+    GroundTruth(List<RouterTimeline> routers, KeySpace keySpace, PublishHistory publishes) {
+        this.routers = routers;
+        this.keySpace = keySpace;
+        floodfills = new FloodfillTrie(routers);
+        for (Operation publish : publishes.publishes()) {
+            publishedKeys.computeIfAbsent(publish.key(), this::createKeyHistory).addPublish(publish);
+        }
+    }
+
+    RouterTimeline getRouter(int routerIndex) {
+        return routers.get(routerIndex);
+    }
+
+    /** Returns whether the router of {@code operation} was running and reachable throughout it. */
+    boolean isConnected(Operation operation) {
+        return !getRouter(operation.routerIndex()).isDisconnected(operation.scheduledMicros(), operation.endMicros());
+    }
+
+    KeySpace getKeySpace() {
+        return keySpace;
+    }
+
+    /** The history of a key without publishes is not retained, because missing keys are unbounded in number. */
+    KeyHistory getKeyHistory(KeyId key) {
+        KeyHistory history = publishedKeys.get(key);
+        return history != null ? history : createKeyHistory(key);
+    }
+
+    Collection<KeyHistory> getPublishedKeys() {
+        return publishedKeys.values();
+    }
+
+    private KeyHistory createKeyHistory(KeyId key) {
+        return new KeyHistory(key, keySpace, floodfills);
+    }
+}

@@ -1,0 +1,64 @@
+package net.redwater.netdb.testbed.checker;
+
+import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.history.RouterRecorder;
+import net.redwater.netdb.testbed.report.CheckCount;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.Measurement;
+import net.redwater.netdb.testbed.report.PartialReport;
+
+/** Checks the history of one host against the publishes of all hosts. A single-host run is the same with one part. */
+public final class HistoryChecker {
+    private final GroundTruth truth;
+    private final PartialReport report;
+    private final PlacementIndex placements;
+    private final FindingWriter findings;
+    private final FreshnessChecker freshness;
+    private final StatisticsCollector statistics;
+
+    HistoryChecker(GroundTruth truth, Measurement measurement) {
+        this.truth = truth;
+        report = PartialReport.createEmpty(measurement);
+        placements = new PlacementIndex(truth);
+        findings = new FindingWriter(truth, report);
+        freshness = new FreshnessChecker(truth, report);
+        statistics = new StatisticsCollector(truth, report);
+    }
+
+    PartialReport checkHost(HostHistory history) {
+        history.finish();
+        for (RouterRecorder recorder : history.getRecorders()) {
+            int routerIndex = recorder.getRouterIndex();
+            IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex);
+            recorder.forEachLookup(lookup -> checkLookup(lookup, integrity));
+            recorder.forEachPublish(this::checkPublish);
+            recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, report, routerIndex));
+            recorder.getLeaks().forEach(leak -> findings.addLeak(routerIndex, leak));
+        }
+        statistics.addHost(history);
+        return report;
+    }
+
+    private void checkLookup(Operation lookup, IntegrityChecker integrity) {
+        if (lookup.outcome() == Outcome.ABANDONED) {
+            report.incrementCount(CheckCount.ABANDONED_LOOKUPS);
+            return;
+        }
+        KeyHistory key = truth.getKeyHistory(lookup.key());
+        integrity.checkLookup(lookup, key);
+        statistics.addLookup(lookup, freshness.checkLookup(lookup, key));
+    }
+
+    private void checkPublish(Operation publish) {
+        if (publish.outcome() == Outcome.ABANDONED) {
+            return;
+        }
+        statistics.addPublish(publish);
+        if (publish.key().kind() == KeyId.Kind.SERVICE && publish.outcome().isFailure() && truth.isConnected(publish)) {
+            findings.addOperation(FindingKind.FAILED_PUBLISH, "no save", publish, null);
+        }
+    }
+}

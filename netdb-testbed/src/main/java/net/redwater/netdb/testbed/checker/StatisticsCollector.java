@@ -1,0 +1,104 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.Collections;
+import java.util.List;
+import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.RouterRecorder;
+import net.redwater.netdb.testbed.history.TrafficCounter;
+import net.redwater.netdb.testbed.report.HostUsage;
+import net.redwater.netdb.testbed.report.IntervalStatistics;
+import net.redwater.netdb.testbed.report.Measurement;
+import net.redwater.netdb.testbed.report.PartialReport;
+import net.redwater.netdb.testbed.report.Target;
+import net.redwater.netdb.testbed.report.TargetStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the operations and traffic of the measured part to a report's statistics. */
+final class StatisticsCollector {
+    private final GroundTruth truth;
+    private final PartialReport report;
+    private final Measurement measurement;
+
+    StatisticsCollector(GroundTruth truth, PartialReport report) {
+        this.truth = truth;
+        this.report = report;
+        measurement = report.measurement();
+    }
+
+    /** {@code liveSave} is the save that {@code lookup} had to return or exceed, if any. */
+    void addLookup(Operation lookup, @Nullable Operation liveSave) {
+        if (!measurement.contains(lookup.scheduledMicros())) {
+            return;
+        }
+        (liveSave != null || lookup.isFound() ? report.liveKeyLookups() : report.missingKeyLookups()).add(lookup);
+        getInterval(lookup).getLookups().add(lookup);
+        for (TargetStatistics statistics : report.targets()) {
+            addToTarget(statistics, lookup, liveSave);
+        }
+    }
+
+    void addPublish(Operation publish) {
+        if (!measurement.contains(publish.scheduledMicros())) {
+            return;
+        }
+        getInterval(publish)
+                .addStoresOfPublish(
+                        truth.getKeySpace().countRoutingKeys(publish.key(), publish.getStartWallTimeMillis()));
+        if (publish.key().kind() == KeyId.Kind.SERVICE) {
+            report.publishes().add(publish);
+            getInterval(publish).getPublishes().add(publish);
+        }
+    }
+
+    void addHost(HostHistory history) {
+        long firstSecond = measurement.startMicros() / 1_000_000;
+        for (int second = 0; second < measurement.durationSeconds(); second++) {
+            for (TrafficCounter counter : TrafficCounter.values()) {
+                report.timeline()
+                        .getInterval(second)
+                        .addTraffic(counter, history.getTraffic(firstSecond + second, counter));
+            }
+        }
+        List<RouterRecorder> recorders = history.getRecorders();
+        long busiestFloodfillBytes = recorders.stream()
+                .filter(recorder -> truth.getRouter(recorder.getRouterIndex()).isFloodfill())
+                .mapToLong(recorder -> recorder.getSentBytes(firstSecond, firstSecond + measurement.durationSeconds()))
+                .max()
+                .orElse(0);
+        int firstRouterIndex = recorders.isEmpty() ? -1 : recorders.get(0).getRouterIndex();
+        report.hosts().add(new HostUsage(firstRouterIndex, history.getCpuMicros(), busiestFloodfillBytes));
+    }
+
+    private void addToTarget(TargetStatistics statistics, Operation lookup, @Nullable Operation liveSave) {
+        Target target = statistics.target();
+        KeyId targetKey = KeyId.ofService(target.serviceIndex());
+        double seconds = measurement.toSeconds(lookup.scheduledMicros());
+        if (seconds >= target.untilSeconds()) {
+            return;
+        }
+        boolean started = seconds >= target.fromSeconds();
+        if (!lookup.key().equals(targetKey)) {
+            if (target.flashCrowd()
+                    && !Collections.disjoint(getClosest(targetKey, lookup), getClosest(lookup.key(), lookup))) {
+                (started ? statistics.neighborsDuring() : statistics.neighborsBefore()).add(lookup);
+            }
+        } else if (started) {
+            statistics.lookups().add(lookup);
+            if (liveSave != null && FreshnessChecker.isStale(lookup, liveSave)) {
+                statistics.staleLookups().add(lookup);
+            }
+        }
+    }
+
+    private List<RouterTimeline> getClosest(KeyId key, Operation lookup) {
+        return truth.getKeyHistory(key)
+                .getNeighborhoodAt(lookup.getStartWallTimeMillis())
+                .getClosest(lookup.startMicros());
+    }
+
+    private IntervalStatistics getInterval(Operation operation) {
+        return report.timeline().getInterval((int) measurement.toSeconds(operation.scheduledMicros()));
+    }
+}

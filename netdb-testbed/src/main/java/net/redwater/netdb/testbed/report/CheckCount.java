@@ -1,0 +1,21 @@
+package net.redwater.netdb.testbed.report;
+
+/** How much evidence the checker saw, warmup included. Zero violations mean little if these are zero too. */
+public enum CheckCount {
+    /** Lookups of live keys inside promise 1's precondition. */
+    PROMISE_1_LOOKUPS,
+    /** Records that clients accepted. */
+    PROMISE_2_RECORDS,
+    /** Pairs of a snapshot and a version that was saved at least 60 s before it. */
+    PROMISE_3_REPLICAS,
+    /** Pairs of a snapshot and a version that its floodfill had acknowledged. */
+    PROMISE_4_ACKNOWLEDGEMENTS,
+    /** Confirmed answers that were compared with a confirmed save. */
+    CONFIRMED_READS,
+    /** Lookups of live keys by connected routers outside promise 1's precondition. */
+    OUTSIDE_PRECONDITION_LOOKUPS,
+    /** Lookups by routers that were paused or cut off, or had just returned. */
+    DISCONNECTED_LOOKUPS,
+    /** Lookups whose router stopped before they ended. */
+    ABANDONED_LOOKUPS
+}

@@ -1,0 +1,36 @@
+package net.redwater.netdb.testbed.report;
+
+import java.util.Locale;
+
+/** What the checker found. A violation fails the run; the other kinds are only reported. */
+public enum FindingKind {
+    PROMISE_1(true),
+    PROMISE_2(true),
+    PROMISE_3(true),
+    PROMISE_4(true),
+    ANONYMITY(true),
+    /** A confirmed answer is older than a confirmed save, with no hostile replica and no lost disk. */
+    CONFIRMED_READ(true),
+    /** A lookup of a live key by a connected router failed or was late, outside promise 1's precondition. */
+    FAILED_LOOKUP(false),
+    /** A lookup of a live key by a connected router was stale, outside promise 1's precondition. */
+    STALE_LOOKUP(false),
+    /** A lookup by a connected router, of a key without a live record, gave no answer. */
+    FAILED_MISSING_KEY_LOOKUP(false),
+    /** A service's publish by a connected router was not saved. */
+    FAILED_PUBLISH(false);
+
+    private final boolean violation;
+
+    FindingKind(boolean violation) {
+        this.violation = violation;
+    }
+
+    public boolean isViolation() {
+        return violation;
+    }
+
+    String getFieldName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

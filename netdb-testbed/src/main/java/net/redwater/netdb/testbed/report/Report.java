@@ -1,0 +1,61 @@
+package net.redwater.netdb.testbed.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The final results of a run. */
+public final class Report {
+    private static final int SUMMARY_EXAMPLES_PER_KIND = 2;
+
+    private final RunSummary run;
+    private final PartialReport results;
+    private final JsonNode json;
+
+    Report(RunSummary run, PartialReport results) {
+        this.run = run;
+        this.results = results;
+        json = JsonReport.build(run, results);
+    }
+
+    public long getViolationCount() {
+        return results.findings().getViolationCount();
+    }
+
+    public PartialReport getResults() {
+        return results;
+    }
+
+    /** Returns the content of report.json. */
+    public JsonNode toJson() {
+        return json.deepCopy();
+    }
+
+    /** Returns the main figures and the first violations, as lines for a terminal without a final line break. */
+    public String formatSummary() {
+        List<String> lines = new ArrayList<>(List.of(run.formatHeadline()));
+        TextSummary.createLines(json).forEach(line -> lines.add("%-21s %s".formatted(line.label(), line.text())));
+        for (FindingKind kind : FindingKind.values()) {
+            if (kind.isViolation()) {
+                results.findings().getDescriptions(kind).stream()
+                        .limit(SUMMARY_EXAMPLES_PER_KIND)
+                        .forEach(description -> lines.add("  " + kind.getFieldName() + ": " + description));
+            }
+        }
+        return String.join("\n", lines);
+    }
+
+    /** Writes report.json, report.html and timeline.svg, creating {@code outputDirectory} if necessary. */
+    public void writeTo(Path outputDirectory) throws IOException {
+        String chartSvg = TimelineChart.render(json, run.formatHeadline());
+        Files.createDirectories(outputDirectory);
+        Files.writeString(outputDirectory.resolve("report.json"), json.toPrettyString() + "\n");
+        Files.writeString(outputDirectory.resolve("timeline.svg"), chartSvg);
+        Files.writeString(
+                outputDirectory.resolve("report.html"),
+                HtmlReport.render(run.formatHeadline(), TextSummary.createLines(json), chartSvg, results.findings()));
+    }
+}
