@@ -14,7 +14,9 @@ public enum DatagramType {
     BUILD_REQUEST(16),
     BUILD_REPLY(17),
     CELL(18),
-    LINK_ACK(19);
+    LINK_ACK(19),
+    BUILD_ACK(20),
+    LINK_CLOSE(21);
 
     private static final @Nullable DatagramType[] BY_CODE = new DatagramType[256];
 

@@ -1,0 +1,103 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.ArrayList;
+import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
+import net.redwater.netdb.core.routing.Contact;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+/** Chooses the paths of one pool's builds, races late builds, and slows down while no build succeeds. */
+final class BuildScheduler {
+    /** While backing off, a pool starts one build per interval; that bounds the recovery time after a partition. */
+    static final long RETRY_INTERVAL_MILLIS = 1_000;
+
+    private static final int LATE_BUILDS_BEFORE_BACKOFF = 16;
+
+    /** In a small sample, the relays that no working tunnel uses tend to be the dead ones. */
+    private static final int LATE_BUILDS_BEFORE_OVERLAP = 2;
+
+    private static final int MAX_BUILDS = 32;
+
+    private final OriginContext context;
+    private final TunnelBuild.Listener listener;
+    private final List<TunnelBuild> builds = new ArrayList<>();
+    private int consecutiveLateCount;
+    private long lastStartMillis;
+
+    BuildScheduler(OriginContext context, TunnelBuild.Listener listener) {
+        this.context = context;
+        this.listener = listener;
+    }
+
+    /** Starts builds until {@code readyPaths} and the builds that are not late add up to {@code targetCount}. */
+    void startBuilds(List<TunnelPath> readyPaths, int targetCount) {
+        List<TunnelPath> paths = new ArrayList<>(readyPaths);
+        for (TunnelBuild build : builds) {
+            if (!build.isLate() && !build.isRetry()) {
+                paths.add(build.getPath());
+            }
+        }
+        int buildCount = targetCount - paths.size();
+        if (consecutiveLateCount >= LATE_BUILDS_BEFORE_BACKOFF) {
+            buildCount = Math.min(buildCount, context.getNowMillis() - lastStartMillis >= RETRY_INTERVAL_MILLIS ? 1 : 0);
+        } else if (buildCount > 0) {
+            // These builds will probably fail, so they do not count toward targetCount.
+            context.firstHops().getHopsToRetry().forEach(hop -> startBuild(hop, paths, true));
+        }
+        for (int index = 0; index < buildCount; index++) {
+            FirstHop hop = context.firstHops().selectHop(paths.stream().map(TunnelPath::firstHop).toList());
+            if (hop != null) {
+                startBuild(hop, paths, false);
+            }
+        }
+    }
+
+    void recordLateBuild() {
+        consecutiveLateCount = Math.min(LATE_BUILDS_BEFORE_BACKOFF, consecutiveLateCount + 1);
+    }
+
+    void recordBuildEnd(TunnelBuild build, boolean succeeded) {
+        builds.remove(build);
+        if (succeeded) {
+            consecutiveLateCount = 0;
+        }
+    }
+
+    void abortBuilds() {
+        builds.forEach(TunnelBuild::abort);
+        builds.clear();
+        consecutiveLateCount = 0;
+    }
+
+    /** Starts a build that is disjoint from {@code paths} if it can be, and adds its path to them. */
+    private void startBuild(FirstHop hop, List<TunnelPath> paths, boolean retry) {
+        if (builds.size() == MAX_BUILDS) {
+            return;
+        }
+        lastStartMillis = context.getNowMillis();
+        hop.recordAttempt(lastStartMillis);
+        TunnelPath path = context.selector().selectPath(hop, getAvoidedRelays(paths));
+        if (path == null) {
+            return;
+        }
+        BuildInitiator initiator = BuildInitiator.create(context.environment(), context.parameters(), path.relays());
+        if (initiator == null) {
+            context.firstHops().recordFailure(hop, FirstHop.Failure.FAILED_BUILD);
+            return;
+        }
+        TunnelBuild build = new TunnelBuild(context, path, initiator, retry, listener);
+        builds.add(build);
+        paths.add(path);
+        build.start();
+    }
+
+    private Set<Contact> getAvoidedRelays(List<TunnelPath> paths) {
+        Set<Contact> relays = new HashSet<>();
+        boolean smallSample = context.selector().getSampleSize() < RelaySelector.SUFFICIENT_SAMPLE_SIZE;
+        if (consecutiveLateCount < (smallSample ? LATE_BUILDS_BEFORE_OVERLAP : LATE_BUILDS_BEFORE_BACKOFF)) {
+            paths.forEach(path -> relays.addAll(path.relays()));
+            context.firstHops().getActiveHops().forEach(hop -> relays.add(hop.getContact()));
+        }
+        return relays;
+    }
+}

@@ -1,0 +1,130 @@
+package net.redwater.netdb.core.tunnel;
+
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.record.RecordKey;
+/** A first hop, and what the router's own builds and probes have shown about it. */
+final class FirstHop {
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** Later relays fail too, so a hop is down only after several failures without a verified tunnel in between. */
+    private static final int DOWN_SCORE = 6;
+
+    private static final long MIN_RETRY_INTERVAL_MILLIS = 1_000;
+    private static final int CONFIRMED_FAILURES_TO_REPLACE = 4;
+    private static final long MIN_DOWNTIME_TO_REPLACE_MILLIS = 60_000;
+
+    private final Contact contact;
+    private final int sampleSize;
+    private boolean unresponsive;
+    private int failureScore;
+    private int confirmedFailureCount;
+    private long lastAttemptMillis = NEVER;
+    private long lastBuildMillis = NEVER;
+    private long lastFailureMillis = NEVER;
+    private long downSinceMillis = NEVER;
+
+    /** Kinds of evidence against a first hop. */
+    enum Failure {
+        /** It did not acknowledge a build request. */
+        UNRESPONSIVE(0),
+        /** A build through it did not complete in time. */
+        FAILED_BUILD(1),
+        /** A tunnel through it failed its probes. */
+        FAILED_PROBE(3);
+
+        private final int score;
+
+        Failure(int score) {
+            this.score = score;
+        }
+    }
+
+    /** {@code sampleSize} is the {@link RelaySelector#getSampleSize} from which {@code contact} was drawn. */
+    FirstHop(Contact contact, int sampleSize) {
+        this.contact = contact;
+        this.sampleSize = sampleSize;
+    }
+
+    static FirstHop read(ByteReader reader) {
+        Contact contact =
+                new Contact(RecordKey.read(reader), reader.readBytes(CryptoSuite.KEY_BYTES), Endpoint.read(reader));
+        return new FirstHop(contact, reader.readU8());
+    }
+
+    void write(ByteWriter writer) {
+        contact.routerKey().write(writer);
+        contact.endpoint().write(writer.writeBytes(contact.encryptionKey()));
+        writer.writeU8(sampleSize);
+    }
+
+    Contact getContact() {
+        return contact;
+    }
+
+    int getSampleSize() {
+        return sampleSize;
+    }
+
+    long getLastAttemptMillis() {
+        return lastAttemptMillis;
+    }
+
+    boolean isDown() {
+        return unresponsive || failureScore >= DOWN_SCORE;
+    }
+
+    long getDowntimeMillis(long nowMillis) {
+        return isDown() ? nowMillis - downSinceMillis : 0;
+    }
+
+    /** Returns whether new tunnels must pass a full-size probe, since a hop may forward builds but discard cells. */
+    boolean needsVerification() {
+        return failureScore > 0;
+    }
+
+    boolean isRetryDue(long nowMillis) {
+        return isDown() && nowMillis - lastAttemptMillis >= MIN_RETRY_INTERVAL_MILLIS << confirmedFailureCount;
+    }
+
+    boolean isReplaceable(long nowMillis) {
+        return confirmedFailureCount == CONFIRMED_FAILURES_TO_REPLACE
+                && getDowntimeMillis(nowMillis) >= MIN_DOWNTIME_TO_REPLACE_MILLIS;
+    }
+
+    boolean hasBuiltSince(long timeMillis) {
+        return lastBuildMillis > timeMillis;
+    }
+
+    void recordAttempt(long nowMillis) {
+        lastAttemptMillis = nowMillis;
+    }
+
+    void recordBuild(long nowMillis) {
+        lastBuildMillis = nowMillis;
+        unresponsive = false;
+    }
+
+    void recordVerification() {
+        failureScore = 0;
+    }
+
+    /**
+     * A failure is confirmed only if something else has worked since the previous one. So an outage of this router's
+     * own connection, however long, confirms at most one failure at its start and one at its end.
+     */
+    void recordFailure(Failure failure, long lastConnectivityMillis, long nowMillis) {
+        if (!isDown()) {
+            downSinceMillis = nowMillis;
+            confirmedFailureCount = 0;
+        } else if (lastConnectivityMillis > lastFailureMillis) {
+            confirmedFailureCount = Math.min(CONFIRMED_FAILURES_TO_REPLACE, confirmedFailureCount + 1);
+        }
+        lastFailureMillis = nowMillis;
+        unresponsive |= failure == Failure.UNRESPONSIVE;
+        failureScore = Math.min(DOWN_SCORE, failureScore + failure.score);
+    }
+}

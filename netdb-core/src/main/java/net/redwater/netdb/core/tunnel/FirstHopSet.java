@@ -1,0 +1,170 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.runtime.Environment;
+import java.util.List;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.core.membership.MembershipView;
+import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
+import net.redwater.netdb.core.runtime.Storage;
+/**
+ * The relays that see this router's address. Each new one is another chance for an attacker, so two are sticky and
+ * persisted. While one of them is down, a standby takes its traffic; that makes failover fast and lets replacement wait
+ * for conclusive evidence. All evidence comes from builds and probes, none from lookups (R12).
+ */
+final class FirstHopSet {
+    static final int STICKY_COUNT = 2;
+    static final int MAX_HOP_COUNT = 6;
+
+    /** Long enough for membership to notice an isolation, which stops the drawing of standbys. */
+    private static final long MIN_STANDBY_DOWNTIME_MILLIS = 5_000;
+
+    private static final byte[] STORAGE_KEY = "first_hops".getBytes(StandardCharsets.US_ASCII);
+
+    private final Environment environment;
+    private final RelaySelector selector;
+    private final MembershipView membership;
+    private final Runnable connectivityCheck;
+    private final Counter replacementCounter;
+
+    /** In order of preference: the sticky hops, then the standbys. */
+    private final List<FirstHop> hops = new ArrayList<>(STICKY_COUNT);
+
+    private List<FirstHop> persistedHops = List.of();
+    private long lastConnectivityMillis = FirstHop.NEVER;
+
+    FirstHopSet(Environment environment, RelaySelector selector, MembershipView membership, Runnable connectivityCheck) {
+        this.environment = environment;
+        this.selector = selector;
+        this.membership = membership;
+        this.connectivityCheck = connectivityCheck;
+        replacementCounter = environment
+                .metrics()
+                .getCounter("tunnel_first_hops_replaced", "Sticky first hops replaced after confirmed failures.");
+    }
+
+    void load() {
+        environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
+            if (Arrays.equals(key, STORAGE_KEY)) {
+                persistedHops = decodeHops(value);
+                hops.addAll(0, persistedHops);
+            }
+        });
+    }
+
+    int countWorkingStickyHops() {
+        return (int) getStickyHops().stream().filter(hop -> !hop.isDown()).count();
+    }
+
+    List<FirstHop> getStickyHops() {
+        return List.copyOf(hops.subList(0, Math.min(STICKY_COUNT, hops.size())));
+    }
+
+    /**
+     * Returns the first hop for a build, or null if no relay is known: of the first two that work, the one that occurs
+     * least in {@code usedHops}. If none works, it returns the one that was attempted longest ago.
+     */
+    @Nullable
+    FirstHop selectHop(List<FirstHop> usedHops) {
+        replenishHops();
+        List<FirstHop> activeHops = getActiveHops();
+        Comparator<FirstHop> order = Comparator.<FirstHop>comparingInt(
+                        hop -> hop.isDown() ? 0 : Collections.frequency(usedHops, hop))
+                .thenComparingLong(FirstHop::getLastAttemptMillis);
+        return (activeHops.isEmpty() ? hops : activeHops).stream().min(order).orElse(null);
+    }
+
+    /** Returns the sticky hops that are down and due for an additional build that tests them. */
+    List<FirstHop> getHopsToRetry() {
+        long nowMillis = getNowMillis();
+        return getStickyHops().stream().filter(hop -> hop.isRetryDue(nowMillis)).toList();
+    }
+
+    /** Records that a build or a probe has succeeded, so this router is not cut off. */
+    void recordConnectivity() {
+        lastConnectivityMillis = getNowMillis();
+    }
+
+    void recordFailure(FirstHop hop, FirstHop.Failure failure) {
+        long nowMillis = getNowMillis();
+        boolean isolated = membership.isIsolated();
+        hop.recordFailure(failure, isolated ? FirstHop.NEVER : lastConnectivityMillis, nowMillis);
+        if (countWorkingStickyHops() == 0) {
+            connectivityCheck.run();
+        }
+        if (!isolated && hop.isReplaceable(nowMillis) && getStickyHops().contains(hop) && !getActiveHops().isEmpty()) {
+            hops.remove(hop);
+            replacementCounter.increment();
+            replenishHops();
+        }
+    }
+
+    /** Returns the hops that new tunnels use: the first two that are not down. */
+    List<FirstHop> getActiveHops() {
+        return hops.stream().filter(hop -> !hop.isDown()).limit(STICKY_COUNT).toList();
+    }
+
+    private void replenishHops() {
+        hops.removeIf(hop -> selector.isOutgrown(hop.getSampleSize()));
+        boolean drawn = hops.size() < STICKY_COUNT || !membership.isIsolated();
+        while (drawn && getActiveHops().size() < STICKY_COUNT) {
+            drawn = drawHop();
+        }
+        persistStickyHops();
+    }
+
+    private boolean drawHop() {
+        Contact contact = selector.selectFirstHop(hops.stream().map(FirstHop::getContact).toList());
+        if (contact == null || (hops.size() == MAX_HOP_COUNT && !evictStandby())) {
+            return false;
+        }
+        hops.add(new FirstHop(contact, selector.getSampleSize()));
+        return true;
+    }
+
+    private boolean evictStandby() {
+        for (int index = STICKY_COUNT; index < hops.size(); index++) {
+            if (hops.get(index).getDowntimeMillis(getNowMillis()) >= MIN_STANDBY_DOWNTIME_MILLIS) {
+                hops.remove(index);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void persistStickyHops() {
+        List<FirstHop> stickyHops = getStickyHops();
+        if (!stickyHops.equals(persistedHops)) {
+            persistedHops = stickyHops;
+            ByteWriter writer = new ByteWriter();
+            stickyHops.forEach(hop -> hop.write(writer));
+            environment.storage().put(Storage.Table.ROUTER_STATE, STORAGE_KEY, writer.toByteArray(), Storage.WriteCallback.NONE);
+        }
+    }
+
+    /** Returns no hops for a corrupt value, so that the router draws new ones and still starts. */
+    private static List<FirstHop> decodeHops(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        List<FirstHop> decodedHops = new ArrayList<>();
+        try {
+            while (reader.getRemaining() > 0 && decodedHops.size() < STICKY_COUNT) {
+                decodedHops.add(FirstHop.read(reader));
+            }
+        } catch (MalformedMessageException exception) {
+            decodedHops.clear();
+        }
+        return decodedHops;
+    }
+
+    private long getNowMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+}

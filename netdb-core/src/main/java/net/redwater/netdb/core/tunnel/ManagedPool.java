@@ -1,0 +1,181 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.ArrayList;
+import net.redwater.netdb.core.runtime.Cancellable;
+import java.util.Collections;
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import net.redwater.netdb.core.exchange.Request;
+import java.util.Set;
+/** Keeps the number of tunnels that a {@link PoolKind} specifies, and replaces them when they fail or expire. */
+final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
+    /** A replaced tunnel stays open for the responses that are still in flight. */
+    private static final long DRAIN_MILLIS = 2L * Request.MAX_TIMEOUT_MILLIS;
+
+    /** An on-demand pool outlasts its demand by this time, in which probes and builds in flight yield their evidence. */
+    private static final long LINGER_MILLIS = 2_000;
+
+    /** How often to look for a larger relay sample while there are too few relays for a tunnel. */
+    private static final long INCOMPLETE_POLL_MILLIS = BuildScheduler.RETRY_INTERVAL_MILLIS / 4;
+
+    /** How often to look for a larger relay sample while a tunnel was drawn from a small one. */
+    private static final long PROVISIONAL_POLL_MILLIS = 2_000;
+
+    private final OriginContext context;
+    private final PoolKind kind;
+    private final TunnelRanking ranking = new TunnelRanking();
+    private final BuildScheduler buildScheduler;
+    private final DeadlineTimer maintenanceTimer;
+    private final Set<Demand> demands = new LinkedHashSet<>();
+    private boolean closed;
+
+    private final class Demand implements Cancellable {
+        private final Runnable listener;
+
+        Demand(Runnable listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void cancel() {
+            if (demands.remove(this) && !needsTunnels()) {
+                maintenanceTimer.setDeadline(context.getNowMillis() + LINGER_MILLIS);
+            }
+        }
+    }
+
+    ManagedPool(OriginContext context, PoolKind kind) {
+        this.context = context;
+        this.kind = kind;
+        buildScheduler = new BuildScheduler(context, this);
+        maintenanceTimer = new DeadlineTimer(context.environment(), this::handleMaintenanceTimeout);
+        if (needsTunnels()) {
+            maintenanceTimer.setDeadline(context.getNowMillis());
+        }
+    }
+
+    @Override
+    public List<Tunnel> getTunnels() {
+        return Collections.unmodifiableList(ranking.getTunnels());
+    }
+
+    @Override
+    public Cancellable addDemand(Runnable listener) {
+        boolean wasIdle = !needsTunnels();
+        Demand demand = new Demand(listener);
+        demands.add(demand);
+        if (wasIdle) {
+            maintainTunnels();
+        }
+        return demand;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        demands.clear();
+        releaseTunnels();
+    }
+
+    @Override
+    public void handleLateBuild() {
+        buildScheduler.recordLateBuild();
+        maintainTunnels();
+    }
+
+    @Override
+    public void handleBuildEnd(TunnelBuild build, @Nullable OriginTunnel tunnel) {
+        buildScheduler.recordBuildEnd(build, tunnel != null);
+        if (tunnel == null) {
+            return;
+        }
+        if (tunnel.getPath().firstHop().needsVerification()) {
+            tunnel.verifyHealth(true);
+        }
+        ranking.addTunnel(tunnel, context.environment().random());
+        retireSurplusTunnel(tunnel);
+        maintainTunnels();
+        for (Demand demand : List.copyOf(demands)) {
+            if (demands.contains(demand)) {
+                demand.listener.run();
+            }
+        }
+    }
+
+    @Override
+    public void handleDegradation(OriginTunnel tunnel) {
+        if (tunnel.getHealth() == TunnelHealth.FAILED) {
+            ranking.removeTunnel(tunnel);
+            tunnel.close();
+            maintainTunnels();
+        } else {
+            // Failures are correlated, so the other tunnels are probed before requests fail over to them.
+            ranking.getTunnels().forEach(other -> other.verifyHealth(false));
+        }
+    }
+
+    @Override
+    public void handleMissedResponse(OriginTunnel tunnel) {
+        ranking.demoteTunnel(tunnel);
+    }
+
+    private boolean needsTunnels() {
+        return !closed && (kind == PoolKind.CLIENT || !demands.isEmpty());
+    }
+
+    private void handleMaintenanceTimeout() {
+        if (needsTunnels()) {
+            maintainTunnels();
+        } else {
+            releaseTunnels();
+        }
+    }
+
+    private void maintainTunnels() {
+        if (!needsTunnels()) {
+            return;
+        }
+        long nowMillis = context.getNowMillis();
+        long deadlineMillis = Long.MAX_VALUE;
+        List<TunnelPath> paths = new ArrayList<>();
+        for (OriginTunnel tunnel : ranking.getTunnels()) {
+            if (!isDueForReplacement(tunnel)) {
+                paths.add(tunnel.getPath());
+                boolean provisional = tunnel.getPath().sampleSize() < RelaySelector.SUFFICIENT_SAMPLE_SIZE;
+                deadlineMillis =
+                        Math.min(deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
+            }
+        }
+        if (paths.size() < kind.getTunnelCount()) {
+            buildScheduler.startBuilds(paths, kind.getTunnelCount());
+            deadlineMillis = nowMillis + INCOMPLETE_POLL_MILLIS;
+        }
+        maintenanceTimer.setDeadline(deadlineMillis);
+    }
+
+    private boolean isDueForReplacement(OriginTunnel tunnel) {
+        return context.getNowMillis() >= tunnel.getExpiryMillis()
+                || context.selector().isOutgrown(tunnel.getPath().sampleSize());
+    }
+
+    /** If the pool is over its target, retires a tunnel that is due for replacement, or else {@code newTunnel}. */
+    private void retireSurplusTunnel(OriginTunnel newTunnel) {
+        List<OriginTunnel> tunnels = ranking.getTunnels();
+        if (tunnels.size() > kind.getTunnelCount()) {
+            OriginTunnel surplus = tunnels.stream().filter(this::isDueForReplacement).findFirst().orElse(newTunnel);
+            ranking.removeTunnel(surplus);
+            context.environment().scheduler().schedule(DRAIN_MILLIS, surplus::close);
+        }
+    }
+
+    private void releaseTunnels() {
+        maintenanceTimer.cancel();
+        buildScheduler.abortBuilds();
+        for (OriginTunnel tunnel : ranking.getTunnels()) {
+            ranking.removeTunnel(tunnel);
+            tunnel.close();
+        }
+    }
+}

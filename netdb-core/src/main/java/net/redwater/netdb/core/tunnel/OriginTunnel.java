@@ -1,0 +1,191 @@
+package net.redwater.netdb.core.tunnel;
+
+import net.redwater.netdb.core.runtime.Cancellable;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.tunnel.onion.Frame;
+import net.redwater.netdb.core.tunnel.onion.FrameType;
+import java.util.function.Function;
+import java.util.HashMap;
+import net.redwater.netdb.core.tunnel.link.Link;
+import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.core.tunnel.onion.OriginCipher;
+import net.redwater.netdb.core.tunnel.onion.Reassembler;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.exchange.SealedRequest;
+/** The origin's end of a built tunnel: sends requests as cells, and matches responses to them. */
+final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listener {
+    private static final int MAX_PENDING_REQUESTS = 4096;
+    private static final long MIN_LIFETIME_MILLIS = 8 * 60_000;
+    private static final long MAX_LIFETIME_MILLIS = 12 * 60_000;
+
+    private final OriginContext context;
+    private final TunnelPath path;
+    private final OriginCipher cipher;
+    private final Listener listener;
+    private final Link link;
+    private final TunnelMonitor monitor;
+    private final Reassembler reassembler = new Reassembler(SealedRequest.MAX_RESPONSE_BYTES);
+    private final Map<Integer, PendingRequest> pendingRequests = new HashMap<>();
+    private final long expiryMillis;
+    private int lastSequence;
+    private int lastMessageId;
+    private boolean closed;
+
+    /** The pool that owns a tunnel. */
+    interface Listener {
+        /** The tunnel's health has become {@code SUSPECT} or {@code FAILED}. */
+        void handleDegradation(OriginTunnel tunnel);
+
+        /** A request got no useful response. Floodfills can cause this, so it may only affect the pool's order. */
+        void handleMissedResponse(OriginTunnel tunnel);
+    }
+
+    private record PendingRequest(SealedRequest sealedRequest, Consumer<Response> callback, long sentMillis) {}
+
+    OriginTunnel(
+            OriginContext context,
+            TunnelPath path,
+            OriginCipher cipher,
+            Function<Link.Listener, Link> linkFactory,
+            long buildMillis,
+            Listener listener) {
+        this.context = context;
+        this.path = path;
+        this.cipher = cipher;
+        this.listener = listener;
+        expiryMillis =
+                context.getNowMillis() + context.environment().random().nextLong(MIN_LIFETIME_MILLIS, MAX_LIFETIME_MILLIS);
+        link = linkFactory.apply(this);
+        monitor = new TunnelMonitor(context.environment(), buildMillis, this);
+    }
+
+    @Override
+    public Cancellable send(Request request, Consumer<Response> callback) {
+        if (closed || pendingRequests.size() == MAX_PENDING_REQUESTS) {
+            return Cancellable.NONE;
+        }
+        PendingRequest pending = new PendingRequest(context.exchange().seal(request), callback, context.getNowMillis());
+        int messageId = allocateMessageId();
+        pendingRequests.put(messageId, pending);
+        Frame.splitMessage(messageId, pending.sealedRequest().encode()).forEach(this::sendFrame);
+        monitor.expectAnswer();
+        return () -> cancelRequest(messageId, pending);
+    }
+
+    @Override
+    public long getRoundTripMillis() {
+        return monitor.getRoundTripMillis();
+    }
+
+    @Override
+    public List<RecordKey> getRelayKeys() {
+        return path.relays().stream().map(Contact::routerKey).toList();
+    }
+
+    @Override
+    public void handleCell(Link source, int sequence, byte[] body) {
+        Frame frame = cipher.openFrame(sequence, body);
+        monitor.recordAnswer();
+        if (frame.type() == FrameType.PROBE) {
+            handleProbeEcho(frame);
+        } else if (frame.type() == FrameType.MESSAGE) {
+            byte[] message = reassembler.addFragment(0, frame);
+            if (message != null) {
+                handleResponse(frame.messageId(), message);
+            }
+        }
+    }
+
+    @Override
+    public void handleClose(Link source) {
+        // Relays send no close toward the origin. If one has dropped the tunnel, the next probe fails.
+    }
+
+    @Override
+    public void sendProbe(boolean fullSize) {
+        sendFrame(Frame.createControl(FrameType.PROBE, fullSize ? Frame.MAX_PAYLOAD_BYTES : 0));
+    }
+
+    @Override
+    public void handleDegradation() {
+        if (getHealth() == TunnelHealth.FAILED && !monitor.isIdleTimeoutExceeded()) {
+            context.statistics().recordTunnelFailure();
+            context.firstHops().recordFailure(path.firstHop(), FirstHop.Failure.FAILED_PROBE);
+        }
+        listener.handleDegradation(this);
+    }
+
+    TunnelPath getPath() {
+        return path;
+    }
+
+    TunnelHealth getHealth() {
+        return monitor.getHealth();
+    }
+
+    /** Returns the monotonic time from which the pool should replace this tunnel. */
+    long getExpiryMillis() {
+        return expiryMillis;
+    }
+
+    void verifyHealth(boolean fullSize) {
+        monitor.verifyTunnel(fullSize);
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            pendingRequests.clear();
+            monitor.stop();
+            link.close(true);
+            context.statistics().recordTunnelClose();
+        }
+    }
+
+    private int allocateMessageId() {
+        do {
+            lastMessageId = (lastMessageId + 1) & Frame.MAX_MESSAGE_ID;
+        } while (pendingRequests.containsKey(lastMessageId));
+        return lastMessageId;
+    }
+
+    /** A tunnel that has used all sequence numbers sends nothing, so its probes fail and it is replaced. */
+    private void sendFrame(Frame frame) {
+        if (lastSequence < Link.MAX_SEQUENCE) {
+            lastSequence++;
+            link.sendCell(lastSequence, cipher.sealFrame(lastSequence, frame));
+        }
+    }
+
+    private void handleProbeEcho(Frame frame) {
+        monitor.recordProbeEcho();
+        context.firstHops().recordConnectivity();
+        if (frame.payload().length == Frame.MAX_PAYLOAD_BYTES) {
+            path.firstHop().recordVerification();
+        }
+    }
+
+    private void handleResponse(int messageId, byte[] message) {
+        PendingRequest pending = pendingRequests.get(messageId);
+        if (pending == null) {
+            return;
+        }
+        Response response = pending.sealedRequest().openResponse(message);
+        pendingRequests.remove(messageId);
+        if (response.timedOut() || response.replies().isEmpty()) {
+            listener.handleMissedResponse(this);
+        }
+        pending.callback().accept(response);
+    }
+
+    private void cancelRequest(int messageId, PendingRequest pending) {
+        if (pendingRequests.remove(messageId, pending)
+                && context.getNowMillis() - pending.sentMillis() > getRoundTripMillis()) {
+            listener.handleMissedResponse(this);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.ArrayList;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.Endpoint;
+import java.util.List;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.NetworkParameters;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+/** Draws relays uniformly from the router's sample, without regard to latency. */
+final class RelaySelector {
+    /** With this many relays that are not floodfills, floodfills are left out and a choice is no longer provisional. */
+    static final int SUFFICIENT_SAMPLE_SIZE = 16;
+
+    private final RandomGenerator random;
+    private final boolean addressPrefixRules;
+    private final RelaySource source;
+    private final MembershipView membership;
+
+    RelaySelector(RandomGenerator random, NetworkParameters parameters, RelaySource source, MembershipView membership) {
+        this.random = random;
+        this.source = source;
+        this.membership = membership;
+        addressPrefixRules = parameters.addressPrefixRules();
+    }
+
+    /** Returns the number of sampled relays that are not floodfills, up to {@link #SUFFICIENT_SAMPLE_SIZE}. */
+    int getSampleSize() {
+        return (int) source.getRelays().stream().filter(this::isPlainRelay).limit(SUFFICIENT_SAMPLE_SIZE).count();
+    }
+
+    /**
+     * Returns whether a choice made at {@code earlierSampleSize} should be drawn again. Otherwise all routers of a new
+     * network would stay on the few relays that were known first.
+     */
+    boolean isOutgrown(int earlierSampleSize) {
+        return earlierSampleSize < SUFFICIENT_SAMPLE_SIZE
+                && getSampleSize() >= Math.min(SUFFICIENT_SAMPLE_SIZE, Math.max(1, 2 * earlierSampleSize));
+    }
+
+    /**
+     * Returns a first hop other than {@code currentHops}, or null. A floodfill is the last resort even in a small
+     * sample, because it could match the origin's cells with the queries that it receives (R11).
+     */
+    @Nullable
+    Contact selectFirstHop(List<Contact> currentHops) {
+        List<Contact> candidates = filterRelays(source.getRelays(), relay -> !currentHops.contains(relay));
+        candidates = preferRelays(candidates, this::isPlainRelay);
+        return drawRelay(preferRelays(candidates, relay -> isCompatible(relay, currentHops)));
+    }
+
+    /** Returns a path that avoids {@code avoidedRelays} where it can, or null if the sample has too few relays. */
+    @Nullable
+    TunnelPath selectPath(FirstHop firstHop, Set<Contact> avoidedRelays) {
+        int sampleSize = getSampleSize();
+        List<Contact> path = new ArrayList<>(List.of(firstHop.getContact()));
+        while (path.size() < TunnelLimits.RELAY_COUNT) {
+            List<Contact> candidates = filterRelays(source.getRelays(), relay -> isCompatible(relay, path));
+            if (sampleSize == SUFFICIENT_SAMPLE_SIZE) {
+                candidates = preferRelays(candidates, this::isPlainRelay);
+            }
+            Contact next = drawRelay(preferRelays(candidates, relay -> !avoidedRelays.contains(relay)));
+            if (next == null) {
+                return null;
+            }
+            path.add(next);
+        }
+        return new TunnelPath(firstHop, List.copyOf(path), sampleSize);
+    }
+
+    private boolean isPlainRelay(Contact relay) {
+        return !membership.getTable().contains(relay.routerKey());
+    }
+
+    private boolean isCompatible(Contact relay, List<Contact> otherRelays) {
+        Endpoint endpoint = relay.endpoint();
+        for (Contact other : otherRelays) {
+            if (other.routerKey().equals(relay.routerKey())
+                    || other.endpoint().equals(endpoint)
+                    || (addressPrefixRules && other.endpoint().getAddressPrefix() == endpoint.getAddressPrefix())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private @Nullable Contact drawRelay(List<Contact> candidates) {
+        return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+    }
+
+    /** Returns the relays that satisfy {@code preference}, or all if none does. */
+    private static List<Contact> preferRelays(List<Contact> relays, Predicate<Contact> preference) {
+        List<Contact> preferred = filterRelays(relays, preference);
+        return preferred.isEmpty() ? relays : preferred;
+    }
+
+    private static List<Contact> filterRelays(List<Contact> relays, Predicate<Contact> condition) {
+        return relays.stream().filter(condition).toList();
+    }
+}

@@ -1,0 +1,115 @@
+package net.redwater.netdb.core.tunnel;
+
+import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import org.jspecify.annotations.Nullable;
+import net.redwater.netdb.core.tunnel.onion.OriginCipher;
+import net.redwater.netdb.core.tunnel.link.OutboundHandshake;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+/** One attempt to build a tunnel. A late build is raced by another but may still complete, since it may only be slow. */
+final class TunnelBuild implements OutboundHandshake.Listener {
+    private final OriginContext context;
+    private final TunnelPath path;
+    private final BuildInitiator initiator;
+    private final Listener listener;
+    private final OutboundHandshake handshake;
+    private final DeadlineTimer timer;
+    private final long startMillis;
+    private final boolean retry;
+    private boolean late;
+
+    /** Receives the events of a build and then of its tunnel. */
+    interface Listener extends OriginTunnel.Listener {
+        void handleLateBuild();
+
+        /** {@code tunnel} is null if the build has timed out, in which case it was reported as late before. */
+        void handleBuildEnd(TunnelBuild build, @Nullable OriginTunnel tunnel);
+    }
+
+    TunnelBuild(OriginContext context, TunnelPath path, BuildInitiator initiator, boolean retry, Listener listener) {
+ this.retry = retry;
+        this.context = context;
+        this.path = path;
+        this.initiator = initiator;
+        this.listener = listener;
+        startMillis = context.getNowMillis();
+        timer = new DeadlineTimer(context.environment(), this::handleTimeout);
+        handshake = new OutboundHandshake(
+                context.links(),
+                path.firstHop().getContact().endpoint(),
+                initiator.getLinkSecret(),
+                initiator.getRequestRecords(),
+                this);
+    }
+
+    void start() {
+        context.statistics().recordBuildStart();
+        timer.setDeadline(startMillis + context.statistics().getRaceDelayMillis());
+        handshake.start();
+    }
+
+    TunnelPath getPath() {
+        return path;
+    }
+
+    /** Returns whether the purpose of this build is to test a first hop that is down. */
+    boolean isRetry() {
+ return retry;
+ }
+
+    boolean isLate() {
+        return late;
+    }
+
+    void abort() {
+        timer.cancel();
+        handshake.abort();
+    }
+
+    @Override
+    public void handleReply(byte[] replyRecords) {
+        OriginCipher cipher = initiator.readReply(replyRecords);
+        if (cipher == null) {
+            // The timer keeps running, so that a relay that corrupts replies cannot speed up the drawing of paths.
+            handshake.abort();
+            return;
+        }
+        timer.cancel();
+        long nowMillis = context.getNowMillis();
+        context.statistics().recordBuildCompletion(nowMillis - startMillis);
+        context.firstHops().recordConnectivity();
+        path.firstHop().recordBuild(nowMillis);
+        listener.handleBuildEnd(
+                this,
+                new OriginTunnel(
+                        context,
+                        path,
+                        cipher,
+                        linkListener -> handshake.establishLink(replyRecords, linkListener),
+                        nowMillis - startMillis,
+                        listener));
+    }
+
+    @Override
+    public void handleUnresponsivePeer() {
+        reportFailure(FirstHop.Failure.UNRESPONSIVE);
+    }
+
+    private void handleTimeout() {
+        if (late) {
+            abort();
+            listener.handleBuildEnd(this, null);
+        } else {
+            late = true;
+            timer.setDeadline(startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS);
+            reportFailure(FirstHop.Failure.FAILED_BUILD);
+            listener.handleLateBuild();
+        }
+    }
+
+    private void reportFailure(FirstHop.Failure failure) {
+        if (!path.firstHop().hasBuiltSince(startMillis)) {
+            context.firstHops().recordFailure(path.firstHop(), failure);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package net.redwater.netdb.core.tunnel;
+
+import net.redwater.netdb.core.tunnel.link.BuildRequest;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.tunnel.link.LinkTable;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.tunnel.relay.RelayService;
+import net.redwater.netdb.core.record.RouterIdentity;
+/** One router's entry to onion tunnels: it creates the pools of local identities, and relays for other routers. */
+public final class TunnelManager {
+    private final OriginContext context;
+    private final RelayService relayService;
+
+    /** {@code connectivityCheck} runs when builds or probes suggest that this router may be cut off. */
+    public TunnelManager(
+            Environment environment,
+            NetworkParameters parameters,
+            RouterIdentity identity,
+            RelaySource relaySource,
+            Exchange exchange,
+            MembershipView membership,
+            Runnable connectivityCheck) {
+        LinkTable links = new LinkTable(environment);
+        RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
+        context = new OriginContext(
+                environment,
+                parameters,
+                exchange,
+                links,
+                selector,
+                new FirstHopSet(environment, selector, membership, connectivityCheck),
+                new TunnelStatistics(environment.metrics()));
+        relayService = new RelayService(environment, parameters, identity.encryptionKeyPair(), links, exchange);
+    }
+
+    /** Loads the persisted first hops. */
+    public void start() {
+        context.firstHops().load();
+    }
+
+    /** Handles a datagram of a tunnel traffic {@code type}, or throws {@link MalformedMessageException}. */
+    public void handleDatagram(Endpoint source, DatagramType type, byte[] datagram) {
+        if (!context.links().dispatchDatagram(source, type, datagram) && type == DatagramType.BUILD_REQUEST) {
+            relayService.handleBuildRequest(BuildRequest.decode(source, datagram));
+        }
+    }
+
+    /** Creates the pool of one client identity or service. */
+    public TunnelPool createPool(PoolKind kind) {
+        return new ManagedPool(context, kind);
+    }
+
+    public TunnelStatus getStatus() {
+        return new TunnelStatus(
+                context.statistics().getOpenTunnelCount(),
+                relayService.getTunnelCount(),
+                context.firstHops().countWorkingStickyHops());
+    }
+}

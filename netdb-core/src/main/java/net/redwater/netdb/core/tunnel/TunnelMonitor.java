@@ -1,0 +1,135 @@
+package net.redwater.netdb.core.tunnel;
+
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+/**
+ * Decides when to probe a tunnel, and when it has failed.
+ *
+ * <p>The last relay answers every request within a fixed delay, with a receipt if floodfills are slow. So silence says
+ * something about the relays and nothing about the floodfills, which therefore cannot cause a probe or a rebuild (R12).
+ */
+final class TunnelMonitor {
+    /** Two probes fit into the lifetime of a NAT mapping and into the relays' idle timeout. */
+    private static final long MIN_IDLE_MILLIS = 18_000;
+
+    private static final long MAX_IDLE_MILLIS = 28_000;
+
+    /** Covers the jitter of the receipt timer. */
+    private static final long ANSWER_MARGIN_MILLIS = 50;
+
+    /** Covers retransmissions and scheduling delays, because a rebuild costs more than waiting does. */
+    private static final long FAILURE_MARGIN_MILLIS = 700;
+
+    private final Environment environment;
+    private final Listener listener;
+    private final RoundTripEstimator roundTrip;
+    private final DeadlineTimer timer;
+    private TunnelHealth health = TunnelHealth.RESPONSIVE;
+    private boolean awaitingAnswer;
+    private int unansweredProbeCount;
+    private long lastProbeMillis;
+    private long lastAnswerMillis;
+    private long idleMillis;
+
+    /** The tunnel that is monitored. */
+    interface Listener {
+        /** A {@code fullSize} probe also detects a relay that forwards only small cells. */
+        void sendProbe(boolean fullSize);
+
+        /** The health has become {@code SUSPECT} or {@code FAILED}. */
+        void handleDegradation();
+    }
+
+    TunnelMonitor(Environment environment, long buildMillis, Listener listener) {
+        this.environment = environment;
+        this.listener = listener;
+        roundTrip = new RoundTripEstimator(buildMillis);
+        timer = new DeadlineTimer(environment, this::handleTimeout);
+        drawIdleInterval();
+        recordAnswer();
+    }
+
+    TunnelHealth getHealth() {
+        return health;
+    }
+
+    long getRoundTripMillis() {
+        return roundTrip.getMeanMillis();
+    }
+
+    /** Returns whether the relays may have dropped the tunnel by right, as they do while this router is paused. */
+    boolean isIdleTimeoutExceeded() {
+        return getNowMillis() - lastAnswerMillis >= TunnelLimits.IDLE_TIMEOUT_MILLIS;
+    }
+
+    /** Called for each request or probe that is sent. */
+    void expectAnswer() {
+        if (!awaitingAnswer) {
+            awaitingAnswer = true;
+            timer.setDeadline(getNowMillis()
+                    + roundTrip.getUpperBoundMillis()
+                    + TunnelLimits.RECEIPT_DELAY_MILLIS
+                    + ANSWER_MARGIN_MILLIS);
+        }
+    }
+
+    /** Called for each authentic frame from the last relay. */
+    void recordAnswer() {
+        health = TunnelHealth.RESPONSIVE;
+        awaitingAnswer = false;
+        lastAnswerMillis = getNowMillis();
+        timer.setDeadline(lastAnswerMillis + idleMillis);
+    }
+
+    void recordProbeEcho() {
+        // With several probes in flight, it is unknown which one this echo answers.
+        if (unansweredProbeCount == 1) {
+            roundTrip.addSample(getNowMillis() - lastProbeMillis);
+        }
+        unansweredProbeCount = 0;
+    }
+
+    /** Probes a responsive tunnel, and ranks it lower until it answers. */
+    void verifyTunnel(boolean fullSize) {
+        if (health == TunnelHealth.RESPONSIVE) {
+            health = TunnelHealth.UNVERIFIED;
+            sendProbe(fullSize);
+        }
+    }
+
+    void stop() {
+        timer.cancel();
+    }
+
+    private void handleTimeout() {
+        if (health == TunnelHealth.SUSPECT || isIdleTimeoutExceeded()) {
+            health = TunnelHealth.FAILED;
+            listener.handleDegradation();
+        } else if (awaitingAnswer) {
+            health = TunnelHealth.SUSPECT;
+            sendProbe(true);
+            timer.setDeadline(getNowMillis() + roundTrip.getUpperBoundMillis() * 3 / 2 + FAILURE_MARGIN_MILLIS);
+            listener.handleDegradation();
+        } else {
+            drawIdleInterval();
+            sendProbe(false);
+        }
+    }
+
+    private void sendProbe(boolean fullSize) {
+        unansweredProbeCount++;
+        lastProbeMillis = getNowMillis();
+        listener.sendProbe(fullSize);
+        expectAnswer();
+    }
+
+    private void drawIdleInterval() {
+        idleMillis = environment.random().nextLong(MIN_IDLE_MILLIS, MAX_IDLE_MILLIS);
+    }
+
+    private long getNowMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+}

@@ -1,0 +1,51 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+/**
+ * The ready tunnels of one pool, in the order in which to use them.
+ *
+ * <p>Requests stay on one tunnel while it works, so that its cells carry each other's acknowledgments and its health
+ * is always known. The order never depends on round-trip times, which would favor nearby relays.
+ */
+final class TunnelRanking {
+    private final List<OriginTunnel> tunnels = new ArrayList<>();
+
+    /** Inserts at a random index, because the order of completion is the order of latency. */
+    void addTunnel(OriginTunnel tunnel, RandomGenerator random) {
+        tunnels.add(random.nextInt(tunnels.size() + 1), tunnel);
+    }
+
+    void removeTunnel(OriginTunnel tunnel) {
+        tunnels.remove(tunnel);
+    }
+
+    void demoteTunnel(OriginTunnel tunnel) {
+        if (tunnels.remove(tunnel)) {
+            tunnels.add(tunnel);
+        }
+    }
+
+    /** Returns a copy sorted by health. Where health is equal, consecutive tunnels have different first hops. */
+    List<OriginTunnel> getTunnels() {
+        List<OriginTunnel> ranked = new ArrayList<>(tunnels);
+        ranked.sort(Comparator.comparing(OriginTunnel::getHealth));
+        for (int index = 1; index < ranked.size(); index++) {
+            alternateFirstHop(ranked, index);
+        }
+        return ranked;
+    }
+
+    private static void alternateFirstHop(List<OriginTunnel> ranked, int index) {
+        FirstHop previousHop = ranked.get(index - 1).getPath().firstHop();
+        TunnelHealth health = ranked.get(index).getHealth();
+        for (int next = index; next < ranked.size() && ranked.get(next).getHealth() == health; next++) {
+            if (ranked.get(next).getPath().firstHop() != previousHop) {
+                ranked.add(index, ranked.remove(next));
+                return;
+            }
+        }
+    }
+}

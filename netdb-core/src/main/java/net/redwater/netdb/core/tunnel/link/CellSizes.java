@@ -1,0 +1,25 @@
+package net.redwater.netdb.core.tunnel.link;
+
+import net.redwater.netdb.core.runtime.Transport;
+/** The fixed sizes of cells (R11). journal/tunnel-cells.md gives the reason for each. */
+public final class CellSizes {
+    public static final int MAX_BODY_BYTES = Transport.MAX_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;
+
+    private static final int[] DATAGRAM_BYTES = {48, 336, 544, 800, 1040, Transport.MAX_DATAGRAM_BYTES};
+
+    private CellSizes() {}
+
+    /** Returns the smallest body size that holds {@code byteCount} bytes. */
+    public static int roundUpBodyBytes(int byteCount) {
+        for (int datagramBytes : DATAGRAM_BYTES) {
+            if (byteCount <= datagramBytes - LinkCodec.CELL_OVERHEAD_BYTES) {
+                return datagramBytes - LinkCodec.CELL_OVERHEAD_BYTES;
+            }
+        }
+        throw new IllegalArgumentException("byteCount is " + byteCount + ", expected at most " + MAX_BODY_BYTES);
+    }
+
+    static boolean isBodySize(int byteCount) {
+        return byteCount <= MAX_BODY_BYTES && roundUpBodyBytes(byteCount) == byteCount;
+    }
+}

@@ -1,0 +1,75 @@
+package net.redwater.netdb.core.tunnel.link;
+
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.runtime.Environment;
+/** Opens a link to the next relay: sends a build request until it is acknowledged, then waits for the reply. */
+public final class OutboundHandshake {
+    private final LinkTable table;
+    private final Environment environment;
+    private final BuildRequest request;
+    private final HandshakeCodec codec;
+    private final Listener listener;
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator(Link.INITIAL_ROUND_TRIP_MILLIS);
+    private final long startMillis;
+    private Cancellable timer = Cancellable.NONE;
+    private int transmissionCount;
+    private boolean acknowledged;
+
+    /** Receives the events of a handshake, and must end it with {@link #establishLink} or {@link #abort}. */
+    public interface Listener {
+        void handleReply(byte[] replyRecords);
+
+        /** The peer has acknowledged no transmission in time. A reply may still arrive. */
+        void handleUnresponsivePeer();
+    }
+
+    public OutboundHandshake(LinkTable table, Endpoint peer, byte[] linkSecret, byte[] records, Listener listener) {
+        this.table = table;
+        this.listener = listener;
+        environment = table.getEnvironment();
+        request = new BuildRequest(
+                table.generateId(peer), environment.generateRandomBytes(BuildRequest.NONCE_BYTES), records);
+        codec = new HandshakeCodec(environment.crypto(), request, linkSecret);
+        startMillis = environment.clock().getMonotonicMillis();
+    }
+
+    public void start() {
+        table.setReceiver(request.linkId(), this::handleDatagram);
+        transmitRequest();
+    }
+
+    public Link establishLink(byte[] replyRecords, Link.Listener linkListener) {
+        Link link = new Link(table, request.linkId(), codec.createLinkCodec(replyRecords, true), roundTrip, linkListener);
+        link.acceptBuildReply();
+        return link;
+    }
+
+    public void abort() {
+        timer.cancel();
+        table.removeReceiver(request.linkId());
+    }
+
+    private void transmitRequest() {
+        environment.transport().send(request.linkId().peer(), request.encode());
+        Runnable timeoutTask =
+                ++transmissionCount < Link.MAX_TRANSMISSIONS ? this::transmitRequest : listener::handleUnresponsivePeer;
+        timer = environment.scheduler().schedule(Link.INITIAL_ROUND_TRIP_MILLIS, timeoutTask);
+    }
+
+    private void handleDatagram(DatagramType type, byte[] datagram) {
+        if (type != DatagramType.BUILD_ACK && type != DatagramType.BUILD_REPLY) {
+            return;
+        }
+        byte[] records = codec.decodeAnswer(datagram);
+        if (!acknowledged) {
+            acknowledged = true;
+            timer.cancel();
+            roundTrip.addSample(environment.clock().getMonotonicMillis() - startMillis);
+        }
+        if (type == DatagramType.BUILD_REPLY) {
+            listener.handleReply(records);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package net.redwater.netdb.core.tunnel.link;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.runtime.Environment;
+import java.util.Iterator;
+/** Sends the cells of one link, and retransmits those that the peer does not acknowledge in time. */
+final class RetransmissionQueue {
+    private static final int MAX_ENTRIES = ReceiveWindow.SIZE;
+
+    private final Environment environment;
+    private final RetransmissionBudget budget;
+    private final Endpoint peer;
+    private final RoundTripEstimator roundTrip;
+    private final DeadlineTimer timer;
+    private final Deque<Entry> entries = new ArrayDeque<>(1);
+
+    private static final class Entry {
+        final int sequence;
+        final byte[] datagram;
+        final long firstSentMillis;
+        long lastSentMillis;
+        int transmissionCount = 1;
+
+        Entry(int sequence, byte[] datagram, long nowMillis) {
+            this.sequence = sequence;
+            this.datagram = datagram;
+            firstSentMillis = nowMillis;
+            lastSentMillis = nowMillis;
+        }
+    }
+
+    RetransmissionQueue(LinkTable table, Endpoint peer, RoundTripEstimator roundTrip) {
+        environment = table.getEnvironment();
+        budget = table.getRetransmissionBudget();
+        this.peer = peer;
+        this.roundTrip = roundTrip;
+        timer = new DeadlineTimer(environment, this::retransmitOverdueEntries);
+    }
+
+    void sendDatagram(int sequence, byte[] datagram) {
+        environment.transport().send(peer, datagram);
+        if (entries.size() < MAX_ENTRIES && budget.acquireBuffer()) {
+            entries.add(new Entry(sequence, datagram, environment.clock().getMonotonicMillis()));
+            updateTimer();
+        }
+    }
+
+    void handleAcknowledgment(Acknowledgment acknowledgment, long nowMillis) {
+        for (Iterator<Entry> iterator = entries.iterator(); iterator.hasNext(); ) {
+            Entry entry = iterator.next();
+            if (entry.sequence == acknowledgment.sequence()) {
+                // A retransmitted cell is timed from its first transmission. After a real loss that overestimates,
+                // but discarding the sample would hide a queueing delay that makes every cell time out.
+                int delayMillis = Math.min(acknowledgment.delayMillis(), Link.MAX_ACK_DELAY_MILLIS);
+                roundTrip.addSample(Math.max(0, nowMillis - entry.firstSentMillis - delayMillis));
+            }
+            if (acknowledgment.coversSequence(entry.sequence)) {
+                iterator.remove();
+                budget.releaseBuffers(1);
+            }
+        }
+        updateTimer();
+    }
+
+    void close() {
+        budget.releaseBuffers(entries.size());
+        entries.clear();
+        timer.cancel();
+    }
+
+    private void retransmitOverdueEntries() {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        for (Iterator<Entry> iterator = entries.iterator(); iterator.hasNext(); ) {
+            Entry entry = iterator.next();
+            if (getDeadlineMillis(entry) > nowMillis) {
+                continue;
+            }
+            if (entry.transmissionCount == Link.MAX_TRANSMISSIONS) {
+                iterator.remove();
+                budget.releaseBuffers(1);
+                continue;
+            }
+            entry.transmissionCount++;
+            entry.lastSentMillis = nowMillis;
+            if (budget.acquireRetransmission()) {
+                environment.transport().send(peer, entry.datagram);
+            }
+        }
+        updateTimer();
+    }
+
+    private void updateTimer() {
+        long earliestMillis = Long.MAX_VALUE;
+        for (Entry entry : entries) {
+            earliestMillis = Math.min(earliestMillis, getDeadlineMillis(entry));
+        }
+        timer.setDeadline(earliestMillis);
+    }
+
+    private long getDeadlineMillis(Entry entry) {
+        long timeoutMillis = roundTrip.getUpperBoundMillis() + Link.MAX_ACK_DELAY_MILLIS;
+        return entry.lastSentMillis + timeoutMillis * entry.transmissionCount;
+    }
+}

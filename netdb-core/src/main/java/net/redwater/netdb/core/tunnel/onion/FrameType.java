@@ -1,0 +1,28 @@
+package net.redwater.netdb.core.tunnel.onion;
+
+import net.redwater.netdb.core.wire.ByteReader;
+/** What a {@link Frame} carries. */
+public enum FrameType {
+    /** A fragment of a request or of its response. */
+    MESSAGE(0),
+    /** Returned unchanged by the last relay. */
+    PROBE(1),
+    /** Tells the origin that a request has arrived, and that its response waits for floodfills. */
+    RECEIPT(2);
+
+    private static final FrameType[] VALUES = values();
+
+    private final int code;
+
+    FrameType(int code) {
+        this.code = code;
+    }
+
+    static FrameType read(ByteReader reader) {
+        return VALUES[reader.readBoundedU8("frame type", VALUES.length - 1)];
+    }
+
+    int getCode() {
+        return code;
+    }
+}

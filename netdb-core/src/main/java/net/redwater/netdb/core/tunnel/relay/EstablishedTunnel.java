@@ -1,0 +1,49 @@
+package net.redwater.netdb.core.tunnel.relay;
+
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
+import net.redwater.netdb.core.tunnel.link.InboundHandshake;
+import net.redwater.netdb.core.tunnel.link.Link;
+import net.redwater.netdb.core.tunnel.onion.RelayCipher;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+/** A relayed tunnel whose build reply has been sent: its link toward the origin, its cipher and its lifetime. */
+abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
+    final RelayService service;
+    final Link inboundLink;
+    final RelayCipher cipher;
+
+    private final long startMillis;
+    private long lastForwardCellMillis;
+
+    /** Sends the build reply. */
+    EstablishedTunnel(RelayService service, InboundHandshake inbound, BuildResponder responder, byte[] nextReplyRecords) {
+        this.service = service;
+        inboundLink = inbound.establishLink(responder.createReply(nextReplyRecords), this);
+        cipher = responder.createCipher();
+        startMillis = service.getNowMillis();
+        lastForwardCellMillis = startMillis;
+    }
+
+    @Override
+    public final long getExpiryMillis() {
+        if (!inboundLink.isPeerValidated()) {
+            return startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS;
+        }
+        return Math.min(
+                startMillis + TunnelLimits.MAX_LIFETIME_MILLIS, lastForwardCellMillis + TunnelLimits.IDLE_TIMEOUT_MILLIS);
+    }
+
+    @Override
+    public final void handleClose(Link link) {
+        close();
+    }
+
+    @Override
+    public void close() {
+        inboundLink.close(false);
+        service.removeTunnel(this);
+    }
+
+    final void resetIdleTimeout() {
+        lastForwardCellMillis = service.getNowMillis();
+    }
+}

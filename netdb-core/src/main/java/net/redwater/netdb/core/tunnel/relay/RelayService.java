@@ -1,0 +1,133 @@
+package net.redwater.netdb.core.tunnel.relay;
+
+import net.redwater.netdb.core.crypto.AgreementKeyPair;
+import net.redwater.netdb.core.tunnel.link.BuildRequest;
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
+import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.tunnel.onion.HopInstruction;
+import net.redwater.netdb.core.tunnel.link.InboundHandshake;
+import net.redwater.netdb.core.tunnel.link.LinkTable;
+import java.util.LinkedHashSet;
+import java.util.List;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.tunnel.onion.Reassembler;
+import net.redwater.netdb.core.runtime.Scheduler;
+import net.redwater.netdb.core.exchange.SealedRequest;
+import java.util.Set;
+/** Admits build requests, and holds the tunnels that this router relays until they are closed or expire. */
+public final class RelayService {
+    /** About 2 KB each. */
+    static final int MAX_TUNNELS = 8192;
+
+    private static final long SWEEP_INTERVAL_MILLIS = 30_000;
+
+    /** The interval while the table is full, so that unconfirmed builds release their entries promptly. */
+    private static final long FULL_SWEEP_INTERVAL_MILLIS = 1_000;
+
+    private final Environment environment;
+    private final NetworkParameters parameters;
+    private final AgreementKeyPair staticKeys;
+    private final LinkTable links;
+    private final Exchange exchange;
+    private final Set<RelayedTunnel> tunnels = new LinkedHashSet<>();
+    private final BuildReplayFilter replayFilter = new BuildReplayFilter();
+    private final Reassembler reassembler = new Reassembler(SealedRequest.MAX_REQUEST_BYTES);
+    private final DeadlineTimer sweepTimer;
+    private final Counter acceptedCounter;
+    private final Counter refusedCounter;
+    private long lastSweepMillis;
+
+    public RelayService(
+            Environment environment,
+            NetworkParameters parameters,
+            AgreementKeyPair staticKeys,
+            LinkTable links,
+            Exchange exchange) {
+        this.environment = environment;
+        this.parameters = parameters;
+        this.staticKeys = staticKeys;
+        this.links = links;
+        this.exchange = exchange;
+        sweepTimer = new DeadlineTimer(environment, this::closeExpiredTunnels);
+        lastSweepMillis = getNowMillis();
+        acceptedCounter = environment.metrics().getCounter("relay_builds_accepted", "Tunnels accepted for relaying.");
+        refusedCounter = environment
+                .metrics()
+                .getCounter("relay_builds_refused", "Build requests dropped as replayed, mistimed or over capacity.");
+    }
+
+    /** Handles a request for a link that does not exist yet, or throws {@link MalformedMessageException}. */
+    public void handleBuildRequest(BuildRequest request) {
+        if (tunnels.size() == MAX_TUNNELS) {
+            sweepTimer.setDeadline(lastSweepMillis + FULL_SWEEP_INTERVAL_MILLIS);
+            refusedCounter.increment();
+            return;
+        }
+        BuildResponder responder = new BuildResponder(environment, parameters, staticKeys, request.records());
+        HopInstruction instruction = responder.getInstruction();
+        long currentPeriod = HopInstruction.computePeriod(parameters, environment.clock().getWallTimeMillis());
+        Endpoint nextHop = instruction.nextHop();
+        // With the next hop as the spoofed source, both links' datagrams would add up at one address (R13).
+        if (request.linkId().peer().equals(nextHop) || !replayFilter.acceptInstruction(instruction, currentPeriod)) {
+            refusedCounter.increment();
+            return;
+        }
+        acceptedCounter.increment();
+        InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
+        if (nextHop == null) {
+            addTunnel(new TerminatingTunnel(this, inbound, responder, acceptedCounter.getValue()));
+        } else {
+            addTunnel(new ExtendingTunnel(this, links, inbound, responder, nextHop));
+        }
+    }
+
+    public int getTunnelCount() {
+        return tunnels.size();
+    }
+
+    void addTunnel(RelayedTunnel tunnel) {
+        tunnels.add(tunnel);
+        scheduleSweep();
+    }
+
+    void removeTunnel(RelayedTunnel tunnel) {
+        tunnels.remove(tunnel);
+    }
+
+    Scheduler getScheduler() {
+        return environment.scheduler();
+    }
+
+    Exchange getExchange() {
+        return exchange;
+    }
+
+    /** Returns the reassembler that all tunnels share, so that its bound holds for the router. */
+    Reassembler getReassembler() {
+        return reassembler;
+    }
+
+    long getNowMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+
+    private void closeExpiredTunnels() {
+        lastSweepMillis = getNowMillis();
+        for (RelayedTunnel tunnel : List.copyOf(tunnels)) {
+            if (tunnel.getExpiryMillis() <= lastSweepMillis) {
+                tunnel.close();
+            }
+        }
+        scheduleSweep();
+    }
+
+    private void scheduleSweep() {
+        if (!tunnels.isEmpty() && !sweepTimer.isSet()) {
+            sweepTimer.setDeadline(getNowMillis() + SWEEP_INTERVAL_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package net.redwater.netdb.core.tunnel.relay;
+
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.onion.Frame;
+import net.redwater.netdb.core.tunnel.onion.FrameType;
+import net.redwater.netdb.core.tunnel.link.InboundHandshake;
+import net.redwater.netdb.core.tunnel.link.Link;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+/** A tunnel on its last relay, which echoes probes and runs the fan-out of each request. */
+final class TerminatingTunnel extends EstablishedTunnel {
+    private final long tunnelNumber;
+    private int lastSequence;
+    private boolean closed;
+
+    /** {@code tunnelNumber} is unique within this router. */
+    TerminatingTunnel(RelayService service, InboundHandshake inbound, BuildResponder responder, long tunnelNumber) {
+        super(service, inbound, responder, new byte[0]);
+        this.tunnelNumber = tunnelNumber;
+    }
+
+    @Override
+    public void handleCell(Link link, int sequence, byte[] body) {
+        Frame frame = cipher.openFrame(sequence, body);
+        resetIdleTimeout();
+        if (frame.type() == FrameType.PROBE) {
+            sendFrame(frame);
+        } else if (frame.type() == FrameType.MESSAGE) {
+            byte[] request = service.getReassembler().addFragment(tunnelNumber, frame);
+            if (request != null) {
+                executeRequest(frame.messageId(), request);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        super.close();
+        closed = true;
+    }
+
+    private void executeRequest(int messageId, byte[] request) {
+        Cancellable receiptTimer = service.getScheduler()
+                .schedule(TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
+        service.getExchange().relay(request, response -> {
+            receiptTimer.cancel();
+            Frame.splitMessage(messageId, response).forEach(this::sendFrame);
+        });
+    }
+
+    private void sendFrame(Frame frame) {
+        if (!closed && lastSequence < Link.MAX_SEQUENCE) {
+            lastSequence++;
+            inboundLink.sendCell(lastSequence, cipher.sealFrame(lastSequence, frame));
+        }
+    }
+}
