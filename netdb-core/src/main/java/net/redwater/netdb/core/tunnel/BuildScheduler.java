@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
-import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
-import net.redwater.netdb.core.routing.Contact;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
+
 /** Chooses the paths of one pool's builds, races late builds, and slows down while no build succeeds. */
 final class BuildScheduler {
     /** While backing off, a pool starts one build per interval; that bounds the recovery time after a partition. */
@@ -39,13 +40,15 @@ final class BuildScheduler {
         }
         int buildCount = targetCount - paths.size();
         if (consecutiveLateCount >= LATE_BUILDS_BEFORE_BACKOFF) {
-            buildCount = Math.min(buildCount, context.getNowMillis() - lastStartMillis >= RETRY_INTERVAL_MILLIS ? 1 : 0);
+            buildCount =
+                    Math.min(buildCount, context.getNowMillis() - lastStartMillis >= RETRY_INTERVAL_MILLIS ? 1 : 0);
         } else if (buildCount > 0) {
             // These builds will probably fail, so they do not count toward targetCount.
             context.firstHops().getHopsToRetry().forEach(hop -> startBuild(hop, paths, true));
         }
         for (int index = 0; index < buildCount; index++) {
-            FirstHop hop = context.firstHops().selectHop(paths.stream().map(TunnelPath::firstHop).toList());
+            FirstHop hop = context.firstHops()
+                    .selectHop(paths.stream().map(TunnelPath::firstHop).toList());
             if (hop != null) {
                 startBuild(hop, paths, false);
             }

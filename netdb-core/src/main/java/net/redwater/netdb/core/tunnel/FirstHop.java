@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.tunnel;
 
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.record.RecordKey;
+
 /** A first hop, and what the router's own builds and probes have shown about it. */
 final class FirstHop {
     static final long NEVER = Long.MIN_VALUE / 2;

@@ -1,20 +1,21 @@
 package net.redwater.netdb.core.tunnel;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.ByteWriter;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
-import java.util.List;
-import net.redwater.netdb.core.wire.MalformedMessageException;
-import net.redwater.netdb.core.membership.MembershipView;
-import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The relays that see this router's address. Each new one is another chance for an attacker, so two are sticky and
  * persisted. While one of them is down, a standby takes its traffic; that makes failover fast and lets replacement wait
@@ -41,7 +42,8 @@ final class FirstHopSet {
     private List<FirstHop> persistedHops = List.of();
     private long lastConnectivityMillis = FirstHop.NEVER;
 
-    FirstHopSet(Environment environment, RelaySelector selector, MembershipView membership, Runnable connectivityCheck) {
+    FirstHopSet(
+            Environment environment, RelaySelector selector, MembershipView membership, Runnable connectivityCheck) {
         this.environment = environment;
         this.selector = selector;
         this.membership = membership;
@@ -100,7 +102,10 @@ final class FirstHopSet {
         if (countWorkingStickyHops() == 0) {
             connectivityCheck.run();
         }
-        if (!isolated && hop.isReplaceable(nowMillis) && getStickyHops().contains(hop) && !getActiveHops().isEmpty()) {
+        if (!isolated
+                && hop.isReplaceable(nowMillis)
+                && getStickyHops().contains(hop)
+                && !getActiveHops().isEmpty()) {
             hops.remove(hop);
             replacementCounter.increment();
             replenishHops();
@@ -122,7 +127,8 @@ final class FirstHopSet {
     }
 
     private boolean drawHop() {
-        Contact contact = selector.selectFirstHop(hops.stream().map(FirstHop::getContact).toList());
+        Contact contact =
+                selector.selectFirstHop(hops.stream().map(FirstHop::getContact).toList());
         if (contact == null || (hops.size() == MAX_HOP_COUNT && !evictStandby())) {
             return false;
         }
@@ -146,7 +152,9 @@ final class FirstHopSet {
             persistedHops = stickyHops;
             ByteWriter writer = new ByteWriter();
             stickyHops.forEach(hop -> hop.write(writer));
-            environment.storage().put(Storage.Table.ROUTER_STATE, STORAGE_KEY, writer.toByteArray(), Storage.WriteCallback.NONE);
+            environment
+                    .storage()
+                    .put(Storage.Table.ROUTER_STATE, STORAGE_KEY, writer.toByteArray(), Storage.WriteCallback.NONE);
         }
     }
 

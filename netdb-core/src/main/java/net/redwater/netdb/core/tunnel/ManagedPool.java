@@ -1,14 +1,15 @@
 package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
-import net.redwater.netdb.core.runtime.Cancellable;
 import java.util.Collections;
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import net.redwater.netdb.core.exchange.Request;
 import java.util.Set;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps the number of tunnels that a {@link PoolKind} specifies, and replaces them when they fail or expire. */
 final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** A replaced tunnel stays open for the responses that are still in flight. */
@@ -144,8 +145,8 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             if (!isDueForReplacement(tunnel)) {
                 paths.add(tunnel.getPath());
                 boolean provisional = tunnel.getPath().sampleSize() < RelaySelector.SUFFICIENT_SAMPLE_SIZE;
-                deadlineMillis =
-                        Math.min(deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
+                deadlineMillis = Math.min(
+                        deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
             }
         }
         if (paths.size() < kind.getTunnelCount()) {
@@ -164,7 +165,10 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     private void retireSurplusTunnel(OriginTunnel newTunnel) {
         List<OriginTunnel> tunnels = ranking.getTunnels();
         if (tunnels.size() > kind.getTunnelCount()) {
-            OriginTunnel surplus = tunnels.stream().filter(this::isDueForReplacement).findFirst().orElse(newTunnel);
+            OriginTunnel surplus = tunnels.stream()
+                    .filter(this::isDueForReplacement)
+                    .findFirst()
+                    .orElse(newTunnel);
             ranking.removeTunnel(surplus);
             context.environment().scheduler().schedule(DRAIN_MILLIS, surplus::close);
         }

@@ -1,9 +1,10 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.exchange.Exchange;
-import net.redwater.netdb.core.tunnel.link.LinkTable;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.link.LinkTable;
+
 /** The router-wide collaborators of the tunnels that a router originates. None of them learns from lookups (R12). */
 record OriginContext(
         Environment environment,

@@ -1,21 +1,22 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.runtime.Cancellable;
-import java.util.function.Consumer;
-import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.tunnel.onion.Frame;
-import net.redwater.netdb.core.tunnel.onion.FrameType;
-import java.util.function.Function;
 import java.util.HashMap;
-import net.redwater.netdb.core.tunnel.link.Link;
 import java.util.List;
 import java.util.Map;
-import net.redwater.netdb.core.tunnel.onion.OriginCipher;
-import net.redwater.netdb.core.tunnel.onion.Reassembler;
-import net.redwater.netdb.core.record.RecordKey;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.exchange.SealedRequest;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.link.Link;
+import net.redwater.netdb.core.tunnel.onion.Frame;
+import net.redwater.netdb.core.tunnel.onion.FrameType;
+import net.redwater.netdb.core.tunnel.onion.OriginCipher;
+import net.redwater.netdb.core.tunnel.onion.Reassembler;
+
 /** The origin's end of a built tunnel: sends requests as cells, and matches responses to them. */
 final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listener {
     private static final int MAX_PENDING_REQUESTS = 4096;
@@ -57,8 +58,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         this.path = path;
         this.cipher = cipher;
         this.listener = listener;
-        expiryMillis =
-                context.getNowMillis() + context.environment().random().nextLong(MIN_LIFETIME_MILLIS, MAX_LIFETIME_MILLIS);
+        expiryMillis = context.getNowMillis()
+                + context.environment().random().nextLong(MIN_LIFETIME_MILLIS, MAX_LIFETIME_MILLIS);
         link = linkFactory.apply(this);
         monitor = new TunnelMonitor(context.environment(), buildMillis, this);
     }

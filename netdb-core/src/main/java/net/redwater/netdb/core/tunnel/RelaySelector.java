@@ -1,16 +1,17 @@
 package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
-import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.wire.Endpoint;
 import java.util.List;
-import net.redwater.netdb.core.membership.MembershipView;
-import net.redwater.netdb.core.record.NetworkParameters;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.Set;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
 /** Draws relays uniformly from the router's sample, without regard to latency. */
 final class RelaySelector {
     /** With this many relays that are not floodfills, floodfills are left out and a choice is no longer provisional. */
@@ -30,7 +31,10 @@ final class RelaySelector {
 
     /** Returns the number of sampled relays that are not floodfills, up to {@link #SUFFICIENT_SAMPLE_SIZE}. */
     int getSampleSize() {
-        return (int) source.getRelays().stream().filter(this::isPlainRelay).limit(SUFFICIENT_SAMPLE_SIZE).count();
+        return (int) source.getRelays().stream()
+                .filter(this::isPlainRelay)
+                .limit(SUFFICIENT_SAMPLE_SIZE)
+                .count();
     }
 
     /**

@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
 import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
-import org.jspecify.annotations.Nullable;
-import net.redwater.netdb.core.tunnel.onion.OriginCipher;
 import net.redwater.netdb.core.tunnel.link.OutboundHandshake;
+import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
+import net.redwater.netdb.core.tunnel.onion.OriginCipher;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+import org.jspecify.annotations.Nullable;
+
 /** One attempt to build a tunnel. A late build is raced by another but may still complete, since it may only be slow. */
 final class TunnelBuild implements OutboundHandshake.Listener {
     private final OriginContext context;
@@ -27,7 +28,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
     }
 
     TunnelBuild(OriginContext context, TunnelPath path, BuildInitiator initiator, boolean retry, Listener listener) {
- this.retry = retry;
+        this.retry = retry;
         this.context = context;
         this.path = path;
         this.initiator = initiator;
@@ -54,8 +55,8 @@ final class TunnelBuild implements OutboundHandshake.Listener {
 
     /** Returns whether the purpose of this build is to test a first hop that is down. */
     boolean isRetry() {
- return retry;
- }
+        return retry;
+    }
 
     boolean isLate() {
         return late;

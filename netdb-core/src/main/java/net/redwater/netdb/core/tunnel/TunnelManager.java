@@ -1,15 +1,16 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.tunnel.link.BuildRequest;
-import net.redwater.netdb.core.wire.DatagramType;
-import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.exchange.Exchange;
-import net.redwater.netdb.core.tunnel.link.LinkTable;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.NetworkParameters;
-import net.redwater.netdb.core.tunnel.relay.RelayService;
 import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.link.BuildRequest;
+import net.redwater.netdb.core.tunnel.link.LinkTable;
+import net.redwater.netdb.core.tunnel.relay.RelayService;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+
 /** One router's entry to onion tunnels: it creates the pools of local identities, and relays for other routers. */
 public final class TunnelManager {
     private final OriginContext context;

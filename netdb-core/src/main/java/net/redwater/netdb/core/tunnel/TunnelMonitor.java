@@ -1,9 +1,10 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+
 /**
  * Decides when to probe a tunnel, and when it has failed.
  *

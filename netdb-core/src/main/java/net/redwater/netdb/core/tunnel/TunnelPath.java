@@ -1,7 +1,8 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.routing.Contact;
 import java.util.List;
+import net.redwater.netdb.core.routing.Contact;
+
 /**
  * The relays of one tunnel.
  *

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+
 /**
  * The ready tunnels of one pool, in the order in which to use them.
  *

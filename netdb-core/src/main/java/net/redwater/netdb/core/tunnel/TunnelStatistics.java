@@ -3,6 +3,7 @@ package net.redwater.netdb.core.tunnel;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
+
 /** Counts and build times of the tunnels that a router originates. */
 final class TunnelStatistics {
     private static final long INITIAL_BUILD_MILLIS = 600;

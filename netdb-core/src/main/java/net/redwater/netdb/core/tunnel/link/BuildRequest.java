@@ -3,6 +3,7 @@ package net.redwater.netdb.core.tunnel.link;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+
 /** The datagram that opens a link. {@code records} are for its receiver and the relays beyond. */
 public record BuildRequest(LinkId linkId, byte[] nonce, byte[] records) {
     static final int NONCE_BYTES = 8;
@@ -10,7 +11,8 @@ public record BuildRequest(LinkId linkId, byte[] nonce, byte[] records) {
     /** Parses a whole datagram, or throws {@link MalformedMessageException}. */
     public static BuildRequest decode(Endpoint source, byte[] datagram) {
         ByteReader reader = new ByteReader(datagram);
-        return new BuildRequest(LinkId.read(source, reader), reader.readBytes(NONCE_BYTES), reader.readRemainingBytes());
+        return new BuildRequest(
+                LinkId.read(source, reader), reader.readBytes(NONCE_BYTES), reader.readRemainingBytes());
     }
 
     byte[] encode() {

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.runtime.Transport;
+
 /** The fixed sizes of cells (R11). journal/tunnel-cells.md gives the reason for each. */
 public final class CellSizes {
     public static final int MAX_BODY_BYTES = Transport.MAX_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
+
 /** A timer whose deadline can be postponed or cleared without a call to the scheduler, so once per datagram. */
 public final class DeadlineTimer {
     private static final long NEVER = Long.MAX_VALUE;

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.DatagramType;
+
 /**
  * Authenticates the answers to a {@link BuildRequest}, and derives the link's keys.
  *
@@ -21,7 +22,8 @@ final class HandshakeCodec {
     }
 
     byte[] encodeAnswer(DatagramType type, byte[] records) {
-        return LinkCodec.appendTag(crypto, key, id.startDatagram(type, LinkId.PREFIX_BYTES).toByteArray(), records);
+        return LinkCodec.appendTag(
+                crypto, key, id.startDatagram(type, LinkId.PREFIX_BYTES).toByteArray(), records);
     }
 
     /** Returns the records of an answer, or throws {@link MalformedMessageException}. */

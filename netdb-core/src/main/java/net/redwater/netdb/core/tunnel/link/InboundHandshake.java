@@ -1,7 +1,8 @@
 package net.redwater.netdb.core.tunnel.link;
 
-import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
+
 /** Answers an accepted build request. Its owner must end it with {@link #establishLink} or {@link #abort}. */
 public final class InboundHandshake {
     private final LinkTable table;

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.wire.DatagramType;
+
 /**
  * One end of an established link. Delivers each authentic cell at most once, in order of arrival, so that a lost cell
  * delays no other. A loss is repaired within the round trip of this link instead of the whole tunnel's.
@@ -142,7 +143,9 @@ public final class Link {
     }
 
     private void sendControl(DatagramType type, Acknowledgment acknowledgment) {
-        table.getEnvironment().transport().send(id.peer(), codec.encode(LinkPacket.createControl(type, acknowledgment)));
+        table.getEnvironment()
+                .transport()
+                .send(id.peer(), codec.encode(LinkPacket.createControl(type, acknowledgment)));
     }
 
     private long getNowMillis() {

@@ -1,12 +1,12 @@
 package net.redwater.netdb.core.tunnel.link;
 
+import java.security.MessageDigest;
 import java.util.Arrays;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.MalformedMessageException;
-import java.security.MessageDigest;
 
 /**
  * Encodes and authenticates the packets of one end of a link.

@@ -4,6 +4,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+
 /** Names a link at one of its ends. The end nearer to the origin draws {@code number} at random. */
 public record LinkId(Endpoint peer, int number) {
     /** The datagram type and the link number, which start every datagram of a link. */

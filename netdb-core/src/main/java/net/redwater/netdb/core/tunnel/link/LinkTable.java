@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.tunnel.link;
 
+import java.util.HashMap;
+import java.util.Map;
+import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.runtime.Environment;
-import java.util.HashMap;
-import java.util.Map;
+
 /** One router's links, including those in their handshake. Their owners bound their number. */
 public final class LinkTable {
     private final Environment environment;

@@ -1,9 +1,10 @@
 package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.runtime.Environment;
+
 /** Opens a link to the next relay: sends a build request until it is acknowledged, then waits for the reply. */
 public final class OutboundHandshake {
     private final LinkTable table;
@@ -41,7 +42,8 @@ public final class OutboundHandshake {
     }
 
     public Link establishLink(byte[] replyRecords, Link.Listener linkListener) {
-        Link link = new Link(table, request.linkId(), codec.createLinkCodec(replyRecords, true), roundTrip, linkListener);
+        Link link =
+                new Link(table, request.linkId(), codec.createLinkCodec(replyRecords, true), roundTrip, linkListener);
         link.acceptBuildReply();
         return link;
     }

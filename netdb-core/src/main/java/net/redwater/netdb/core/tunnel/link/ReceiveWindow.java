@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel.link;
 
 import java.util.BitSet;
+
 /** The sequence numbers received on a link (R13). Number 0 is the handshake, and counts as received. */
 final class ReceiveWindow {
     static final int SIZE = 512;

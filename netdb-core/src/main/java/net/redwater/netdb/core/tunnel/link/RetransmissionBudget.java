@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Metrics;
+
 /**
  * Router-wide limits on retransmission. When a host is saturated, the timers of all its links expire although nothing
  * was lost; the budget keeps the additional load at a fraction of the useful load.

@@ -2,9 +2,10 @@ package net.redwater.netdb.core.tunnel.link;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.runtime.Environment;
 import java.util.Iterator;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.Endpoint;
+
 /** Sends the cells of one link, and retransmits those that the peer does not acknowledge in time. */
 final class RetransmissionQueue {
     private static final int MAX_ENTRIES = ReceiveWindow.SIZE;

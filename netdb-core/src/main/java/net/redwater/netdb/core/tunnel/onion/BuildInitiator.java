@@ -2,16 +2,17 @@ package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.crypto.CryptoSuite;
 import java.util.Deque;
-import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.runtime.Environment;
 import java.util.List;
-import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.NoiseNkInitiator;
-import org.jspecify.annotations.Nullable;
 import net.redwater.netdb.core.crypto.SessionKeys;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
 /** The origin's side of a build: one Noise NK handshake per relay, nested into a single round trip. */
 public final class BuildInitiator {
     private final CryptoSuite crypto;

@@ -1,10 +1,11 @@
 package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.Arrays;
-import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
 /**
  * The onion layers of the two build messages. A message always has one record per relay, and its first record belongs
  * to the adjacent relay, so neither size nor layout reveals a relay's index in the tunnel.
@@ -37,8 +38,9 @@ enum BuildLayer {
 
     /** Prepends {@code record} to the encrypted {@code innerRecords}, which are truncated or zero-padded to fit. */
     byte[] addLayer(CryptoSuite crypto, byte[] layerKey, byte[] record, byte[] innerRecords) {
-        byte[] records = Arrays.copyOf(record, getMessageBytes());
-        System.arraycopy(innerRecords, 0, records, recordBytes, Math.min(innerRecords.length, records.length - recordBytes));
+        byte[] joined =
+                new ByteWriter().writeBytes(record).writeBytes(innerRecords).toByteArray();
+        byte[] records = Arrays.copyOf(joined, getMessageBytes());
         crypto.applyKeystream(layerKey, nonce, records, recordBytes, records.length - recordBytes);
         return records;
     }

@@ -2,10 +2,11 @@ package net.redwater.netdb.core.tunnel.onion;
 
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.NoiseNkResponder;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.MalformedMessageException;
-import net.redwater.netdb.core.record.NetworkParameters;
-import net.redwater.netdb.core.crypto.NoiseNkResponder;
+
 /** One relay's side of a build. */
 public final class BuildResponder {
     private final Environment environment;

@@ -2,12 +2,13 @@ package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.tunnel.link.CellSizes;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.tunnel.link.CellSizes;
-import net.redwater.netdb.core.crypto.CryptoSuite;
-import java.util.List;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+
 /**
  * The plaintext of one cell, which only the origin and the last relay see.
  *
@@ -71,7 +72,8 @@ public record Frame(FrameType type, int messageId, int fragmentIndex, int fragme
 
     /** Returns the encrypted frame, padded to the smallest cell size that holds it. */
     byte[] seal(CryptoSuite crypto, byte[] key, int sequence) {
-        int paddingBytes = CellSizes.roundUpBodyBytes(OVERHEAD_BYTES + payload.length) - OVERHEAD_BYTES - payload.length;
+        int paddingBytes =
+                CellSizes.roundUpBodyBytes(OVERHEAD_BYTES + payload.length) - OVERHEAD_BYTES - payload.length;
         byte[] plaintext = new ByteWriter(OVERHEAD_BYTES - CryptoSuite.TAG_BYTES + payload.length + paddingBytes)
                 .writeU8(type.getCode())
                 .writeU16(messageId)

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel.onion;
 
 import net.redwater.netdb.core.wire.ByteReader;
+
 /** What a {@link Frame} carries. */
 public enum FrameType {
     /** A fragment of a request or of its response. */

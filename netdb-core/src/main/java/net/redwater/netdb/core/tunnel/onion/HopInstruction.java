@@ -1,12 +1,13 @@
 package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.Arrays;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.record.NetworkParameters;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What the origin tells one relay in a build request.
  *
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param outboundSecret the secret of the link to {@code nextHop}
  * @param nextHop null for the last relay
  */
-public record HopInstruction(long period, byte[] inboundSecret, byte[] outboundSecret, @Nullable Endpoint nextHop) {
+public record HopInstruction(
+        long period,
+        byte[] inboundSecret,
+        byte[] outboundSecret,
+        @Nullable Endpoint nextHop) {
     static final int SECRET_BYTES = 16;
 
     private static final int MAX_ENDPOINT_BYTES = 19;

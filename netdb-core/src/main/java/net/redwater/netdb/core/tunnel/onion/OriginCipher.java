@@ -1,8 +1,9 @@
 package net.redwater.netdb.core.tunnel.onion;
 
-import net.redwater.netdb.core.crypto.CryptoSuite;
 import java.util.List;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.SessionKeys;
+
 /**
  * All onion layers of a tunnel's cells. The last relay's layer is an AEAD, which authenticates a cell end to end. The
  * other layers are keystreams, so a cell keeps its size. The nonce of every layer is the cell's sequence number.

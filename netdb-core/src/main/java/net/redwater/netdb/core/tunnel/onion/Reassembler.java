@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.Arrays;
-import net.redwater.netdb.core.wire.ByteWriter;
 import java.util.LinkedHashMap;
-import net.redwater.netdb.core.wire.MalformedMessageException;
 import java.util.Map;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
+
 /** Joins fragments into messages. When too many messages are incomplete, it drops the oldest. */
 public final class Reassembler {
     static final int MAX_INCOMPLETE_MESSAGES = 256;

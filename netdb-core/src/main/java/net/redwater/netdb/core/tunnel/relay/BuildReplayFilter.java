@@ -1,10 +1,11 @@
 package net.redwater.netdb.core.tunnel.relay;
 
 import java.util.Arrays;
-import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.tunnel.onion.HopInstruction;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import net.redwater.netdb.core.tunnel.onion.HopInstruction;
+import net.redwater.netdb.core.wire.ByteReader;
+
 /**
  * Detects replayed build requests (R13), with which an observer could make a relay reveal a tunnel's next hop. Accepts
  * the current period and the two adjacent ones, and keeps a set of fingerprints for each.

@@ -1,10 +1,11 @@
 package net.redwater.netdb.core.tunnel.relay;
 
-import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.Link;
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.tunnel.onion.RelayCipher;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+
 /** A relayed tunnel whose build reply has been sent: its link toward the origin, its cipher and its lifetime. */
 abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
     final RelayService service;
@@ -15,7 +16,8 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
     private long lastForwardCellMillis;
 
     /** Sends the build reply. */
-    EstablishedTunnel(RelayService service, InboundHandshake inbound, BuildResponder responder, byte[] nextReplyRecords) {
+    EstablishedTunnel(
+            RelayService service, InboundHandshake inbound, BuildResponder responder, byte[] nextReplyRecords) {
         this.service = service;
         inboundLink = inbound.establishLink(responder.createReply(nextReplyRecords), this);
         cipher = responder.createCipher();
@@ -29,7 +31,8 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
             return startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS;
         }
         return Math.min(
-                startMillis + TunnelLimits.MAX_LIFETIME_MILLIS, lastForwardCellMillis + TunnelLimits.IDLE_TIMEOUT_MILLIS);
+                startMillis + TunnelLimits.MAX_LIFETIME_MILLIS,
+                lastForwardCellMillis + TunnelLimits.IDLE_TIMEOUT_MILLIS);
     }
 
     @Override

@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.tunnel.relay;
 
-import net.redwater.netdb.core.tunnel.onion.BuildResponder;
-import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.LinkTable;
 import net.redwater.netdb.core.tunnel.link.OutboundHandshake;
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+import net.redwater.netdb.core.wire.Endpoint;
+
 /** A tunnel whose build request was forwarded. The next hop's reply turns it into a {@link ForwardingTunnel}. */
 final class ExtendingTunnel implements RelayedTunnel, OutboundHandshake.Listener {
     private final RelayService service;
@@ -16,7 +17,11 @@ final class ExtendingTunnel implements RelayedTunnel, OutboundHandshake.Listener
 
     /** Forwards the request to {@code nextHop} and acknowledges it to the previous hop. */
     ExtendingTunnel(
-            RelayService service, LinkTable links, InboundHandshake inbound, BuildResponder responder, Endpoint nextHop) {
+            RelayService service,
+            LinkTable links,
+            InboundHandshake inbound,
+            BuildResponder responder,
+            Endpoint nextHop) {
         this.service = service;
         this.inbound = inbound;
         this.responder = responder;

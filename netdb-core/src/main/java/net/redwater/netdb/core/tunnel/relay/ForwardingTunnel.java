@@ -1,9 +1,10 @@
 package net.redwater.netdb.core.tunnel.relay;
 
-import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.link.OutboundHandshake;
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
+
 /** A tunnel on its first or middle relay, which applies one onion layer to each cell and forwards it at once. */
 final class ForwardingTunnel extends EstablishedTunnel {
     private final Link outboundLink;

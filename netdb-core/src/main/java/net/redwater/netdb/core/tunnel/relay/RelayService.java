@@ -1,23 +1,24 @@
 package net.redwater.netdb.core.tunnel.relay;
 
-import net.redwater.netdb.core.crypto.AgreementKeyPair;
-import net.redwater.netdb.core.tunnel.link.BuildRequest;
-import net.redwater.netdb.core.tunnel.onion.BuildResponder;
-import net.redwater.netdb.core.runtime.Counter;
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
-import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.exchange.Exchange;
-import net.redwater.netdb.core.tunnel.onion.HopInstruction;
-import net.redwater.netdb.core.tunnel.link.InboundHandshake;
-import net.redwater.netdb.core.tunnel.link.LinkTable;
 import java.util.LinkedHashSet;
 import java.util.List;
-import net.redwater.netdb.core.record.NetworkParameters;
-import net.redwater.netdb.core.tunnel.onion.Reassembler;
-import net.redwater.netdb.core.runtime.Scheduler;
-import net.redwater.netdb.core.exchange.SealedRequest;
 import java.util.Set;
+import net.redwater.netdb.core.crypto.AgreementKeyPair;
+import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.exchange.SealedRequest;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Scheduler;
+import net.redwater.netdb.core.tunnel.link.BuildRequest;
+import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import net.redwater.netdb.core.tunnel.link.InboundHandshake;
+import net.redwater.netdb.core.tunnel.link.LinkTable;
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
+import net.redwater.netdb.core.tunnel.onion.HopInstruction;
+import net.redwater.netdb.core.tunnel.onion.Reassembler;
+import net.redwater.netdb.core.wire.Endpoint;
+
 /** Admits build requests, and holds the tunnels that this router relays until they are closed or expire. */
 public final class RelayService {
     /** About 2 KB each. */
@@ -69,7 +70,8 @@ public final class RelayService {
         }
         BuildResponder responder = new BuildResponder(environment, parameters, staticKeys, request.records());
         HopInstruction instruction = responder.getInstruction();
-        long currentPeriod = HopInstruction.computePeriod(parameters, environment.clock().getWallTimeMillis());
+        long currentPeriod =
+                HopInstruction.computePeriod(parameters, environment.clock().getWallTimeMillis());
         Endpoint nextHop = instruction.nextHop();
         // With the next hop as the spoofed source, both links' datagrams would add up at one address (R13).
         if (request.linkId().peer().equals(nextHop) || !replayFilter.acceptInstruction(instruction, currentPeriod)) {

@@ -1,12 +1,13 @@
 package net.redwater.netdb.core.tunnel.relay;
 
-import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.tunnel.onion.Frame;
-import net.redwater.netdb.core.tunnel.onion.FrameType;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.Link;
+import net.redwater.netdb.core.tunnel.onion.BuildResponder;
+import net.redwater.netdb.core.tunnel.onion.Frame;
+import net.redwater.netdb.core.tunnel.onion.FrameType;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+
 /** A tunnel on its last relay, which echoes probes and runs the fan-out of each request. */
 final class TerminatingTunnel extends EstablishedTunnel {
     private final long tunnelNumber;
@@ -41,7 +42,8 @@ final class TerminatingTunnel extends EstablishedTunnel {
 
     private void executeRequest(int messageId, byte[] request) {
         Cancellable receiptTimer = service.getScheduler()
-                .schedule(TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
+                .schedule(
+                        TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
         service.getExchange().relay(request, response -> {
             receiptTimer.cancel();
             Frame.splitMessage(messageId, response).forEach(this::sendFrame);
