@@ -148,11 +148,14 @@ final class LookupOperation implements AttemptScheduler.Operation {
         List<Quorum> quorums = new ArrayList<>(groups.getReadQuorums());
         claimants.values().forEach(members -> quorums.add(new Quorum(members, 1)));
         int attachmentLimit = scheduler.getResponseCount() == 0 ? 1 : Request.MAX_ATTACHMENTS;
+        // Useless replies can satisfy the rules, so later attempts wait for every target, which reveals the silent
+        // ones.
+        boolean awaitsAll = rolledBack || scheduler.getResponseCount() >= 2;
         return createQueries(
                 attempt,
                 targets,
                 List.of(),
-                rolledBack ? List.of() : CompletionRules.create(targets, quorums, isCounted),
+                awaitsAll ? List.of() : CompletionRules.create(targets, quorums, isCounted),
                 attachmentLimit);
     }
 

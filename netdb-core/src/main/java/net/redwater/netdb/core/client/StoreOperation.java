@@ -90,7 +90,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 targets.stream()
                         .map(member -> new Request.Target(member, payload, false))
                         .toList(),
-                CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),
+                scheduler.getResponseCount() >= 2
+                        ? List.of()
+                        : CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),
                 attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
                 record.getBytes(),
                 attempt.index() > 0,

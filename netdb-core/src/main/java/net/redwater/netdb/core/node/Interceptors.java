@@ -1,7 +1,10 @@
 package net.redwater.netdb.core.node;
 
+import java.util.function.Consumer;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.RequestType;
 
@@ -12,6 +15,11 @@ public interface Interceptors {
     /** Returns the handler to register for {@code type} in place of {@code handler}. */
     default RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
         return handler;
+    }
+
+    /** Receives each record that the router publishes for itself, and returns the consumer of that publish's result. */
+    default Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
+        return result -> {};
     }
 
     /** Returns the pool that an identity uses in place of {@code pool}. */

@@ -1,0 +1,93 @@
+package net.redwater.netdb.core.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import net.redwater.netdb.core.runtime.Clock;
+import org.junit.jupiter.api.Test;
+
+class RecordFormatTest {
+    private static final long NOW_MILLIS = 1_800_000_000_000L;
+
+    private final TestRecords records = new TestRecords("service");
+    private final ServiceAddress address = records.service.address();
+    private final RecordValidator validator = new RecordValidator(
+            records.crypto,
+            new Clock() {
+                @Override
+                public long getWallTimeMillis() {
+                    return NOW_MILLIS;
+                }
+
+                @Override
+                public long getMonotonicMillis() {
+                    return 0;
+                }
+            },
+            TestRecords.PARAMETERS);
+
+    @Test
+    void refusesEverySingleBitChangeOfARecord() throws InvalidRecordException {
+        SignedRecord record = records.signAt(NOW_MILLIS);
+        assertThat(validator.validateLive(record.getBytes()).getStamp()).isEqualTo(record.getStamp());
+        for (int bitIndex = 0; bitIndex < record.getBytes().length * Byte.SIZE; bitIndex++) {
+            byte[] bytes = record.getBytes().clone();
+            bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertThatThrownBy(() -> validator.validateLive(bytes)).isInstanceOf(InvalidRecordException.class);
+        }
+    }
+
+    @Property(seed = "1")
+    void refusesArbitraryBytes(@ForAll @Size(max = 300) byte[] bytes) {
+        assertThatThrownBy(() -> validator.validateAuthentic(bytes)).isInstanceOf(InvalidRecordException.class);
+    }
+
+    @Test
+    void addressIgnoresCaseAndSurroundingSpace() {
+        assertThat(address.toString()).startsWith("rwsa");
+        assertThat(LookupTarget.parse(" \t" + address.toString().toUpperCase(Locale.ROOT) + "\r\n"))
+                .isEqualTo(address);
+    }
+
+    @Test
+    void everyMistypedCharacterFailsTheChecksum() {
+        for (int index = 0; index < address.toString().length(); index++) {
+            StringBuilder text = new StringBuilder(address.toString());
+            text.setCharAt(index, text.charAt(index) == 'b' ? 'c' : 'b');
+            assertThatThrownBy(() -> LookupTarget.parse(text.toString())).hasMessageContaining("checksum");
+        }
+    }
+
+    @Property(seed = "2")
+    void refusesArbitraryTextAsTarget(@ForAll String text) {
+        assertThatThrownBy(() -> LookupTarget.parse(text)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Property(seed = "3", tries = 200)
+    void serviceRecordRoundTrips(
+            @ForAll @IntRange(max = 16) int entryPointCount, @ForAll @Size(max = 8) Map<Integer, Long> values) {
+        Map<String, String> options = new HashMap<>();
+        values.forEach((name, value) -> options.put("ключ" + name, "值" + value));
+        ServiceRecord body = new ServiceRecord(
+                Collections.nCopies(entryPointCount, new EntryPoint(address.key(), 0xffffffffL, 9)), options);
+        assertThat(ServiceRecord.decode(body.encode(), 0)).isEqualTo(body);
+    }
+
+    @Test
+    void sizeLimitIsExact() {
+        int freeBytes = SignedRecord.MAX_BYTES - new ServiceRecord(List.of(), Map.of("p", "")).getSignedSize();
+        assertThat(new ServiceRecord(List.of(), Map.of("p", "x".repeat(freeBytes))).getSignedSize())
+                .isEqualTo(4096);
+        assertThatThrownBy(() -> new ServiceRecord(List.of(), Map.of("p", "x".repeat(freeBytes + 1))))
+                .hasMessage("record would have 4097 bytes, expected at most 4096");
+    }
+}
