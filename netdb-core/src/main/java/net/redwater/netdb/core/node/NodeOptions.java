@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.node;
 
+import net.redwater.netdb.core.membership.MembershipCache;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -10,13 +11,15 @@ import net.redwater.netdb.core.wire.Endpoint;
  * @param endpoint the address to advertise, or the socket's own if {@code reachability} is to be tested
  * @param bandwidthBytesPerSecond the limit on everything the router sends, IP and UDP headers included
  * @param maxRecordCount how many records the router holds as a floodfill before it refuses new keys (R9)
+ * @param membershipCache shared by all routers of one process
  */
 public record NodeOptions(
         Endpoint endpoint,
         Reachability reachability,
         FloodfillMode floodfillMode,
         long bandwidthBytesPerSecond,
-        int maxRecordCount) {
+        int maxRecordCount,
+        MembershipCache membershipCache) {
     public static final long UNLIMITED_BANDWIDTH = 1L << 40;
     public static final int DEFAULT_MAX_RECORD_COUNT = 10_000;
 }

@@ -11,7 +11,8 @@ public enum RequestType {
     RECONCILE(4),
     FETCH(5),
 
-// Membership: 16 to 31.
+    // Membership: 16 to 31.
+    MEMBERSHIP(16),
 
 // Presence: 32 to 47.
 ;

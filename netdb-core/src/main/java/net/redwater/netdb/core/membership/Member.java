@@ -1,0 +1,70 @@
+package net.redwater.netdb.core.membership;
+
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** A roster entry: a floodfill, and the wall time from which it is in the table (0 for a founder). */
+record Member(Floodfill floodfill, long activationMillis) {
+    /** Keeps arithmetic on times from peers far from overflow. */
+    private static final long MAX_TIME_MILLIS = 1L << 48;
+
+    static Member read(ByteReader reader) {
+        Contact contact =
+                new Contact(RecordKey.read(reader), reader.readBytes(CryptoSuite.KEY_BYTES), Endpoint.read(reader));
+        return new Member(new Floodfill(contact, readTime(reader)), readTime(reader));
+    }
+
+    static long readTime(ByteReader reader) {
+        long millis = reader.readLong();
+        if (millis < -MAX_TIME_MILLIS || millis > MAX_TIME_MILLIS) {
+            throw new MalformedMessageException("time is " + millis + " ms, expected within " + MAX_TIME_MILLIS);
+        }
+        return millis;
+    }
+
+    ByteWriter write(ByteWriter writer) {
+        Contact contact = getContact();
+        contact.routerKey().write(writer);
+        contact.endpoint().write(writer.writeBytes(contact.encryptionKey()));
+        return writer.writeLong(getOptInMillis()).writeLong(activationMillis);
+    }
+
+    /** Returns the short hash by which gossip and probes name this exact entry. */
+    long computeId(CryptoSuite crypto) {
+        return Digest.compute(crypto, write(new ByteWriter()).toByteArray()).high();
+    }
+
+    Contact getContact() {
+        return floodfill.contact();
+    }
+
+    RecordKey getKey() {
+        return getContact().routerKey();
+    }
+
+    long getPosition() {
+        return floodfill.getPosition();
+    }
+
+    long getOptInMillis() {
+        return floodfill.optInTimeMillis();
+    }
+
+    /** Returns whether this entry differs from {@code other} at most by its contact, as after an address change. */
+    boolean hasSameTimes(@Nullable Member other) {
+        return other != null
+                && getOptInMillis() == other.getOptInMillis()
+                && activationMillis == other.activationMillis;
+    }
+
+    Member withContact(Contact contact) {
+        return new Member(new Floodfill(contact, getOptInMillis()), activationMillis);
+    }
+}

@@ -1,0 +1,265 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One router's part in the membership protocol (docs/protocol/membership.md). Every router polls floodfills for the
+ * roster; one that has opted in also helps to maintain it. Register it for {@link RequestType#MEMBERSHIP} on every router.
+ */
+public final class Membership implements MembershipView, RequestHandler {
+    /** What listeners have been told. Tables are compared by identity. */
+    private record ViewState(FloodfillTable table, List<FloodfillTable> writeTables, boolean ready, boolean isolated) {}
+
+    private final MembershipContext context;
+    private final MembershipStore store;
+    private final TableTimeline timeline;
+    private final LocalRoster local;
+    private final RosterServer server;
+    private final Prober prober;
+    private final ConnectivityMonitor connectivity;
+    private final ClockOffsetEstimator clockOffsets = new ClockOffsetEstimator();
+    private final RosterRefresher refresher;
+    private final Enrollment enrollment;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private @Nullable RosterMaintainer maintainer;
+    private @Nullable ViewState notifiedState;
+    private Cancellable expiryTimer = Cancellable.NONE;
+    private boolean started;
+
+    public Membership(
+            Environment environment,
+            NetworkDefinition network,
+            RouterIdentity identity,
+            Channel directChannel,
+            MembershipCache cache) {
+        context = new MembershipContext(environment, network, identity, directChannel, cache);
+        store = new MembershipStore(context);
+        timeline = new TableTimeline(context, this::notifyListeners);
+        local = new LocalRoster(context, store, timeline);
+        server = new RosterServer(context, local);
+        prober = new Prober(context);
+        connectivity = new ConnectivityMonitor(context, local, prober, this::handleIsolationChange);
+        refresher = new RosterRefresher(context, local, clockOffsets, this::handlePollResult);
+        enrollment = new Enrollment(context, local, store);
+    }
+
+    /** Loads the stored state and starts polling. A router that its table lists is opted in without being asked. */
+    public void start() {
+        started = true;
+        local.load();
+        enrollment.load();
+        if (enrollment.getEntry() != null) {
+            getOrCreateMaintainer().load();
+        }
+        refresher.refreshNow();
+        reconcile();
+    }
+
+    /** Volunteers as a floodfill at {@code endpoint}. A later call with another endpoint keeps the age. */
+    public void optIn(Endpoint endpoint) {
+        enrollment.optIn(endpoint);
+        reconcile();
+    }
+
+    /** Stops volunteering. The other floodfills remove this one as if it were silent. */
+    public void optOut() {
+        enrollment.optOut();
+        reconcile();
+    }
+
+    /** Hints that this router may be cut off. It causes direct traffic, so no lookup's outcome may trigger it (R12). */
+    public void checkConnectivity() {
+        connectivity.checkConnectivity();
+    }
+
+    /**
+     * Starts from a trusted table instead of the founders, unless a table is stored. For test networks.
+     *
+     * @param complete false if {@code table} is only a share, which this router must not pass on as its vote
+     */
+    public void importTable(FloodfillTable table, boolean complete) {
+        if (started) {
+            throw new IllegalStateException("importTable must be called before start");
+        }
+        local.initialize(
+                context.cache().getTrustedRoster(context.getCrypto(), table.getFloodfills()),
+                complete ? LocalRoster.Origin.IMPORT : LocalRoster.Origin.PARTIAL_IMPORT);
+    }
+
+    /**
+     * Adds trusted floodfills that are established from the wall time {@code effectiveAtMillis}. For test networks, where
+     * it must be called on all floodfills at once, or their polls undo it.
+     */
+    public void importFloodfills(List<Floodfill> floodfills, long effectiveAtMillis) {
+        local.apply(RosterDelta.of(floodfills.stream()
+                .map(floodfill -> RosterDelta.Change.createListing(new Member(floodfill, effectiveAtMillis)))
+                .toList()));
+        reconcile();
+    }
+
+    public MembershipStatus getStatus() {
+        FloodfillState state = getState();
+        return new MembershipStatus(
+                state,
+                state == FloodfillState.CANDIDATE ? getProbationLeftMillis() : 0,
+                getTable().size(),
+                getCandidatePositions(),
+                clockOffsets.getMedianMillis(),
+                isReady(),
+                isIsolated());
+    }
+
+    /** Returns the state in {@link #getStatus()} without the cost of the other fields. */
+    public FloodfillState getState() {
+        if (!enrollment.isOptedIn()) {
+            return FloodfillState.NONE;
+        }
+        return getTable().contains(context.identity().key()) ? FloodfillState.ESTABLISHED : FloodfillState.CANDIDATE;
+    }
+
+    @Override
+    public FloodfillTable getTable() {
+        return timeline.getTable();
+    }
+
+    @Override
+    public List<FloodfillTable> getWriteTables() {
+        return timeline.getWriteTables();
+    }
+
+    @Override
+    public boolean isReady() {
+        return local.isFresh();
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return connectivity.isIsolated();
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void handleRequest(IncomingRequest request) {
+        ByteReader reader = RequestType.createReader(request.getPayload());
+        switch (MembershipMessage.read(reader)) {
+            case POLL -> server.handlePoll(request, reader, isIsolated());
+            case GET_MANIFEST -> server.handleManifestRequest(request, reader);
+            case GET_PAGE -> server.handlePageRequest(request, reader);
+            case PROBE -> handleProbe(request);
+            case GET_GOSSIP ->
+                dispatchToMaintainer(request, active -> active.getGossip().handleGossipRequest(request));
+            case GET_ANNOUNCEMENTS ->
+                dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
+            case ANNOUNCE -> dispatchToMaintainer(request, active -> active.handleAnnouncement(request, reader));
+        }
+    }
+
+    private void handleProbe(IncomingRequest request) {
+        long gossipChecksum = maintainer == null ? 0 : maintainer.getGossip().getChecksum();
+        request.reply(
+                new ProbeReply(enrollment.isOptedOut(), enrollment.getClaimedId(), gossipChecksum).encode(), null);
+    }
+
+    private void dispatchToMaintainer(IncomingRequest request, Consumer<RosterMaintainer> handler) {
+        if (maintainer != null && enrollment.isOptedIn()) {
+            handler.accept(maintainer);
+        } else {
+            request.refuse(MembershipMessage.EMPTY_PAYLOAD);
+        }
+    }
+
+    private void handlePollResult(RosterPoll.Result result) {
+        RosterDelta delta = result.delta();
+        if (delta != null) {
+            // After a pause the expiry timer may not have run yet, and listeners must see both transitions.
+            notifyListeners();
+            RosterDelta adopted =
+                    maintainer != null && enrollment.isOptedIn() ? maintainer.filterPollResult(delta) : delta;
+            local.confirm(adopted, result.startMonotonicMillis());
+            expiryTimer.cancel();
+            expiryTimer = context.schedule(local.getFreshnessLeftMillis(), this::notifyListeners);
+            reconcile();
+        }
+        if (delta != null && connectivity.isIsolated()) {
+            connectivity.takeCensus();
+        } else if (!result.majorityReplied()) {
+            connectivity.checkConnectivity();
+        }
+    }
+
+    private void handleIsolationChange() {
+        if (!connectivity.isIsolated()) {
+            refresher.refreshNow();
+        }
+        notifyListeners();
+    }
+
+    /** Updates everything that depends on the roster or on the choice to opt in. */
+    private void reconcile() {
+        if (!started) {
+            return;
+        }
+        enrollment.reconcile();
+        if (enrollment.getEntry() != null) {
+            RosterMaintainer currentMaintainer = getOrCreateMaintainer();
+            currentMaintainer.setRunning(enrollment.isOptedIn());
+            currentMaintainer.handleRosterChange();
+        }
+        notifyListeners();
+    }
+
+    private RosterMaintainer getOrCreateMaintainer() {
+        if (maintainer == null) {
+            maintainer = new RosterMaintainer(context, local, store, prober, connectivity, this::notifyListeners);
+        }
+        return maintainer;
+    }
+
+    private void notifyListeners() {
+        ViewState state = new ViewState(getTable(), getWriteTables(), isReady(), isIsolated());
+        if (!state.equals(notifiedState)) {
+            notifiedState = state;
+            List.copyOf(listeners).forEach(Runnable::run);
+        }
+    }
+
+    private long getProbationLeftMillis() {
+        Member entry = enrollment.getEntry();
+        return entry == null
+                ? context.getParameters().probationMillis()
+                : Math.max(0, entry.activationMillis() - context.getWallMillis());
+    }
+
+    private List<Long> getCandidatePositions() {
+        Set<Long> positions = new TreeSet<>(Long::compareUnsigned);
+        if (maintainer != null) {
+            positions.addAll(maintainer.getCandidatePositions());
+        }
+        local.getRoster()
+                .findUpcomingMembers(context.getWallMillis())
+                .forEach(member -> positions.add(member.getPosition()));
+        positions.removeIf(position -> getTable().findFloodfill(position) != null);
+        return List.copyOf(positions);
+    }
+}

@@ -1,0 +1,113 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** The collaborators that every part of one router's membership protocol needs. */
+record MembershipContext(
+        Environment environment,
+        NetworkDefinition network,
+        RouterIdentity identity,
+        Channel channel,
+        MembershipCache cache) {
+
+    /** Deltas from this many peers are the majority of the largest poll. */
+    private static final int MAX_ATTACHMENT_COUNT = 8;
+
+    long getWallMillis() {
+        return environment.clock().getWallTimeMillis();
+    }
+
+    long getMonotonicMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+
+    CryptoSuite getCrypto() {
+        return environment.crypto();
+    }
+
+    NetworkParameters getParameters() {
+        return network.parameters();
+    }
+
+    long getOwnPosition() {
+        return identity.key().getPosition();
+    }
+
+    Roster getFounders() {
+        return cache.getTrustedRoster(getCrypto(), network.founders());
+    }
+
+    Cancellable schedule(long delayMillis, Runnable task) {
+        return environment.scheduler().schedule(Math.max(0, delayMillis), task);
+    }
+
+    /** Sends one payload to 1 to 32 {@code peers}, and responds once {@code replyCount} of them have replied. */
+    Cancellable sendToAll(
+            List<Contact> peers, byte[] payload, int replyCount, int timeoutMillis, Consumer<Response> callback) {
+        List<Request.Target> targets = new ArrayList<>(peers.size());
+        peers.forEach(peer -> targets.add(new Request.Target(peer, payload, false)));
+        List<Request.CompletionRule> rules = replyCount >= peers.size()
+                ? List.of()
+                : List.of(new Request.CompletionRule(-1 >>> (Integer.SIZE - peers.size()), replyCount));
+        int attachmentLimit = Math.min(peers.size(), MAX_ATTACHMENT_COUNT);
+        return channel.send(new Request(targets, rules, attachmentLimit, null, false, timeoutMillis), callback);
+    }
+
+    /** Asks {@code peer} for an attachment. {@code callback} gets an empty array if none arrives. */
+    Cancellable fetchAttachment(Contact peer, byte[] payload, int timeoutMillis, Consumer<byte[]> callback) {
+        return channel.send(Request.createSingle(peer, payload, timeoutMillis), response -> {
+            byte[] attachment = response.replies().isEmpty()
+                    ? null
+                    : response.replies().get(0).attachment();
+            callback.accept(attachment == null ? MembershipMessage.EMPTY_PAYLOAD : attachment);
+        });
+    }
+
+    /** Returns the result of {@code decoder}, or null if its input is malformed: such a reply counts as silence. */
+    <T> @Nullable T decodeOrNull(Supplier<T> decoder) {
+        try {
+            return decoder.get();
+        } catch (MalformedMessageException exception) {
+            incrementCounter(
+                    "membership_malformed_values", "Membership replies and stored values that failed to parse.");
+            return null;
+        }
+    }
+
+    /** Counters are created on first use, because most routers never need most of them. */
+    void incrementCounter(String name, String help) {
+        environment.metrics().getCounter(name, help).increment();
+    }
+
+    /** Returns up to {@code count} distinct random elements, in time proportional to {@code count}. */
+    <T> List<T> sample(List<T> elements, int count) {
+        RandomGenerator random = environment.random();
+        // A Fisher-Yates shuffle that stores only the indexes it has displaced.
+        Map<Integer, Integer> displaced = new HashMap<>();
+        List<T> sample = new ArrayList<>();
+        for (int index = 0; index < Math.min(count, elements.size()); index++) {
+            int chosenIndex = random.nextInt(index, elements.size());
+            sample.add(elements.get(displaced.getOrDefault(chosenIndex, chosenIndex)));
+            displaced.put(chosenIndex, displaced.getOrDefault(index, index));
+        }
+        return sample;
+    }
+}

@@ -1,0 +1,185 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.wire.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of a router that has opted in: it edits its roster once per slot, from what its own probes have verified.
+ * Candidates do it too, so that on becoming established they know first-hand the age of everyone who came after them.
+ */
+final class RosterMaintainer {
+    private static final long LOST_SIDE_POLL_INTERVAL_MILLIS = 6 * Schedule.SLOT_MILLIS;
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final ConnectivityMonitor connectivity;
+    private final Runnable changeListener;
+    private final Heartbeat heartbeat;
+    private final DepartureTracker departures;
+    private final RemovalGuard guard;
+    private final FormerMembers formerMembers;
+    private final CandidateRegistry candidates;
+    private final AdmissionControl admission;
+    private final GossipExchange gossip;
+    private Set<RosterDelta.Change> previousPollChanges = Set.of();
+    private @Nullable LastingLoss lastingLoss;
+    private @Nullable Cancellable timer;
+    private Roster observedRoster;
+    private long slotMillis;
+
+    RosterMaintainer(
+            MembershipContext context,
+            LocalRoster local,
+            MembershipStore store,
+            Prober prober,
+            ConnectivityMonitor connectivity,
+            Runnable changeListener) {
+        this.context = context;
+        this.local = local;
+        this.connectivity = connectivity;
+        this.changeListener = changeListener;
+        heartbeat = new Heartbeat(context, local, prober, connectivity);
+        departures = new DepartureTracker(context, local, prober);
+        guard = new RemovalGuard(context, prober);
+        formerMembers = new FormerMembers(context, store);
+        candidates = new CandidateRegistry(context, store, prober);
+        admission = new AdmissionControl(
+                context, new AdmissionPolicy(context, local, candidates, formerMembers), candidates, prober);
+        gossip = new GossipExchange(context, candidates, admission, departures);
+        observedRoster = local.getRoster();
+    }
+
+    void load() {
+        formerMembers.load();
+        candidates.load();
+    }
+
+    void setRunning(boolean running) {
+        connectivity.setHeartbeatExpected(running);
+        if (running && timer == null) {
+            guard.reset();
+            timer = context.schedule(
+                    context.environment().random().nextLong(Heartbeat.INTERVAL_MILLIS), this::handleTick);
+        } else if (!running && timer != null) {
+            timer.cancel();
+            timer = null;
+            gossip.publish(Gossip.EMPTY);
+        }
+    }
+
+    GossipExchange getGossip() {
+        return gossip;
+    }
+
+    List<Long> getCandidatePositions() {
+        return candidates.getPositions();
+    }
+
+    void handleAnnouncement(IncomingRequest request, ByteReader reader) {
+        Announcement announcement = Announcement.decode(context.getCrypto(), reader.readRemainingBytes());
+        AdmissionVerdict verdict = announcement.member().getPosition() == context.getOwnPosition()
+                ? AdmissionVerdict.INVALID
+                : admission.handleAnnouncement(announcement, request.getSource());
+        request.reply(verdict.encode(), null);
+    }
+
+    /**
+     * Returns the part of a poll's result to adopt. A floodfill with a fresh roster follows the majority only where two
+     * polls in a row disagree with it: a single difference is usually a change that the clocks put in another slot.
+     */
+    RosterDelta filterPollResult(RosterDelta delta) {
+        Set<RosterDelta.Change> repeatedChanges = previousPollChanges;
+        boolean fresh = local.isFresh();
+        LastingLoss loss = lastingLoss;
+        previousPollChanges = fresh ? new HashSet<>(delta.changes()) : Set.of();
+        return new RosterDelta(delta.changes().stream()
+                .filter(change ->
+                        !fresh || repeatedChanges.contains(change) || change.position() == context.getOwnPosition())
+                .filter(change -> loss == null || !loss.isVetoed(change))
+                .toList());
+    }
+
+    /** Remembers the ages of the members that have left the roster since the last call. */
+    void handleRosterChange() {
+        for (RosterDelta.Change change :
+                context.cache().getDelta(observedRoster, local.getRoster()).changes()) {
+            Member previous = observedRoster.findMember(change.position());
+            if (change.member() == null && previous != null) {
+                formerMembers.add(previous);
+            }
+        }
+        observedRoster = local.getRoster();
+        departures.handleRosterChange();
+    }
+
+    private void handleTick() {
+        timer = context.schedule(Heartbeat.INTERVAL_MILLIS, this::handleTick);
+        heartbeat.send(this::handleHeartbeat);
+        List<Gossip.DepartureReport> reports = departures.getReports();
+        gossip.publish(new Gossip(candidates.getRecentMemberIds(), reports));
+        FloodfillTable table = local.getTable();
+        int silentCount = (int) reports.stream()
+                .filter(report -> table.findFloodfill(report.position()) != null)
+                .count();
+        guard.update(table.size(), silentCount, connectivity.isIsolated());
+        departures.probeSuspects(guard.isOpen());
+        long currentSlotMillis = Schedule.roundDownToSlot(context.getWallMillis());
+        if (currentSlotMillis != slotMillis) {
+            slotMillis = currentSlotMillis;
+            handleSlot();
+        }
+    }
+
+    private void handleHeartbeat(Contact peer, @Nullable ProbeReply reply) {
+        departures.handleHeartbeat(peer, reply);
+        if (reply != null) {
+            gossip.pullIfDifferent(peer, reply.gossipChecksum());
+        }
+    }
+
+    private void handleSlot() {
+        List<RosterDelta.Change> changes = new ArrayList<>();
+        selectRemovals().forEach(member -> changes.add(RosterDelta.Change.createRemoval(member.getPosition())));
+        if (!connectivity.isIsolated()) {
+            candidates
+                    .takeDueMembers(local.getRoster(), slotMillis)
+                    .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
+        }
+        if (!changes.isEmpty()) {
+            applyDelta(RosterDelta.of(changes));
+        }
+        candidates.review(local.getRoster(), slotMillis);
+        if (lastingLoss != null && slotMillis % LOST_SIDE_POLL_INTERVAL_MILLIS == 0) {
+            lastingLoss.pollLargerSide(local, delta -> {
+                lastingLoss = null;
+                applyDelta(delta);
+            });
+        }
+    }
+
+    private List<Member> selectRemovals() {
+        if (guard.isOpen()) {
+            return departures.getDueMembers(slotMillis, guard.getOpenSinceMillis());
+        }
+        List<Member> lostMembers = guard.isLossLasting() ? departures.getSilentMembers() : List.of();
+        if (!lostMembers.isEmpty()) {
+            lastingLoss = new LastingLoss(context, local.getRoster(), lostMembers);
+            guard.reset();
+        }
+        return lostMembers;
+    }
+
+    private void applyDelta(RosterDelta delta) {
+        local.apply(delta);
+        handleRosterChange();
+        changeListener.run();
+    }
+}

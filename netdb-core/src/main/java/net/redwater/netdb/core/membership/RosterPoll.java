@@ -1,0 +1,167 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to learn how the majority of some peers' rosters differs from the local one. */
+final class RosterPoll {
+    /** A change of more than one entry in this many is too large to leave undecided or to take from a small sample. */
+    private static final int LARGE_CHANGE_DIVISOR = 20;
+
+    /** What the replies must include for the poll to count. */
+    enum Requirement {
+        /** Votes from most of the sample. Stale ones count, or a network could never start. */
+        MAJORITY,
+        /** That, or three fresh votes: most members of an old table may be gone for good. */
+        MAJORITY_OR_THREE_FRESH,
+        /** Fresh votes from most of the sample. */
+        FRESH_MAJORITY
+    }
+
+    /**
+     * @param delta the majority's changes, or null if the poll failed
+     * @param large whether {@code delta} changes a large share of the roster
+     * @param majorityReplied whether most of the sample was reachable
+     */
+    record Result(@Nullable RosterDelta delta, boolean large, boolean majorityReplied, long startMonotonicMillis) {}
+
+    private record ReceivedVote(Response.Reply reply, Vote vote) {}
+
+    private final MembershipContext context;
+    private final ClockOffsetEstimator clockOffsets;
+    private final List<Roster> bases;
+    private final VoteTally tally;
+    private final Consumer<Result> callback;
+    private final long startMonotonicMillis;
+    private final long startWallMillis;
+    private Cancellable request = Cancellable.NONE;
+    private boolean responded;
+    private boolean majorityReplied;
+
+    RosterPoll(
+            MembershipContext context,
+            LocalRoster local,
+            ClockOffsetEstimator clockOffsets,
+            Consumer<Result> callback) {
+        this.context = context;
+        this.clockOffsets = clockOffsets;
+        this.callback = callback;
+        List<Roster> versions = local.getVersions();
+        bases = List.copyOf(versions.subList(0, Math.min(LocalRoster.BASE_COUNT, versions.size())));
+        tally = new VoteTally(context.cache(), local.getRoster());
+        versions.forEach(tally::addRoster);
+        startMonotonicMillis = context.getMonotonicMillis();
+        startWallMillis = context.getWallMillis();
+    }
+
+    void start(PeerSample sample, Requirement requirement, int timeoutMillis) {
+        if (sample.peers().isEmpty()) {
+            request = context.schedule(0, () -> finish(null));
+            return;
+        }
+        ByteWriter payload = MembershipMessage.POLL.createWriter().writeU8(bases.size());
+        bases.forEach(base -> payload.writeLong(base.getDigest().high()));
+        // A large sample nearly always includes a dead peer, whose vote is not worth a timeout.
+        int peerCount = sample.peers().size();
+        int replyCount = Math.max(RosterRefresher.NARROW_PEER_COUNT, peerCount - peerCount / 4);
+        request = context.sendToAll(
+                sample.peers(),
+                payload.toByteArray(),
+                replyCount,
+                timeoutMillis,
+                response -> handleResponse(response, sample, requirement));
+    }
+
+    /** Cancels the poll and returns true, unless it has its votes and is downloading. */
+    boolean cancelIfWaiting() {
+        request.cancel();
+        return !responded;
+    }
+
+    private void handleResponse(Response response, PeerSample sample, Requirement requirement) {
+        responded = true;
+        majorityReplied = response.replies().size() >= sample.getMajorityCount();
+        List<ReceivedVote> votes = decodeVotes(response);
+        List<ReceivedVote> freshVotes =
+                votes.stream().filter(received -> received.vote().fresh()).toList();
+        boolean sufficient = switch (requirement) {
+            case MAJORITY -> votes.size() >= sample.getMajorityCount();
+            case MAJORITY_OR_THREE_FRESH -> votes.size() >= sample.getMajorityCount() || freshVotes.size() >= 3;
+            case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
+        };
+        if (!sufficient) {
+            finish(null);
+            return;
+        }
+        // Peers that return from a partition must not outvote the others; nor may a few liars decide alone by claiming
+        // to be the only fresh ones.
+        boolean ignoreStale = freshVotes.size() >= 2 && 3 * freshVotes.size() > votes.size();
+        votes.forEach(this::applyAttachedDelta);
+        (ignoreStale ? freshVotes : votes)
+                .forEach(received -> tally.addVote(received.reply().floodfill(), received.vote()));
+        decide(tally.getUnknownBallots().iterator());
+    }
+
+    private List<ReceivedVote> decodeVotes(Response response) {
+        List<ReceivedVote> votes = new ArrayList<>();
+        for (Response.Reply reply : response.replies()) {
+            boolean refused = reply.payload().length == 0;
+            Vote vote = refused ? null : context.decodeOrNull(() -> Vote.decode(reply.payload()));
+            if (vote != null) {
+                votes.add(new ReceivedVote(reply, vote));
+                clockOffsets.addSample(startWallMillis - vote.wallMillis());
+            }
+        }
+        return votes;
+    }
+
+    /** A false delta does no harm: it gives a roster with another digest, for which the peer has not voted. */
+    private void applyAttachedDelta(ReceivedVote received) {
+        byte[] attachment = received.reply().attachment();
+        Vote vote = received.vote();
+        if (attachment == null || vote.baseIndex() >= bases.size() || tally.isKnown(vote.rosterDigest())) {
+            return;
+        }
+        RosterDelta delta = context.decodeOrNull(() -> RosterDelta.decode(attachment));
+        if (delta != null) {
+            tally.addRoster(context.cache().applyDelta(context.getCrypto(), bases.get(vote.baseIndex()), delta));
+        }
+    }
+
+    /** Downloads the unknown rosters one at a time, until the remaining ones cannot change much. */
+    private void decide(Iterator<VoteTally.Ballot> unknownBallots) {
+        VoteTally.Outcome outcome = tally.countVotes();
+        if (outcome != null
+                && !isLarge(
+                        outcome.undecidedCount(), outcome.accepted().changes().size())) {
+            finish(outcome.accepted());
+        } else if (!unknownBallots.hasNext()) {
+            finish(null);
+        } else {
+            Consumer<@Nullable Roster> continuation = roster -> {
+                if (roster != null) {
+                    tally.addRoster(roster);
+                }
+                decide(unknownBallots);
+            };
+            new RosterDownload(context, unknownBallots.next(), tally.getVoters(), tally.getKnownRosters(), continuation)
+                    .start();
+        }
+    }
+
+    /** A new router's roster holds only the founders, so the accepted changes measure the network's size better. */
+    private boolean isLarge(int changeCount, int acceptedCount) {
+        return changeCount > Math.max(bases.get(0).size(), acceptedCount) / LARGE_CHANGE_DIVISOR;
+    }
+
+    private void finish(@Nullable RosterDelta delta) {
+        boolean large = delta != null && isLarge(delta.changes().size(), 0);
+        callback.accept(new Result(delta, large, majorityReplied, startMonotonicMillis));
+    }
+}

@@ -1,0 +1,141 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when to poll and whom: a few floodfills as a rule, more when in doubt, and the seeds as the last resort. */
+final class RosterRefresher {
+    static final int NARROW_PEER_COUNT = 5;
+    static final int WIDE_PEER_COUNT = 15;
+    static final int TIMEOUT_MILLIS = 2000;
+
+    /** Two polls and their retries fit in one view lag. */
+    private static final long MIN_INTERVAL_MILLIS = 20_000;
+
+    private static final long MAX_INTERVAL_MILLIS = 25_000;
+
+    /** A router that is not ready prefers a new attempt to waiting for peers that may not have started yet. */
+    private static final int SHORT_TIMEOUT_MILLIS = 900;
+
+    /** Every fifth attempt waits as long as possible, for the sake of slow links. */
+    private static final int LONG_ATTEMPT_PERIOD = 5;
+
+    private static final int FAST_RETRY_COUNT = 12;
+    private static final long FAST_RETRY_MILLIS = 100;
+    private static final long SLOW_RETRY_MILLIS = 5000;
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final ClockOffsetEstimator clockOffsets;
+    private final Consumer<RosterPoll.Result> resultListener;
+    private @Nullable RosterPoll poll;
+    private Cancellable timer = Cancellable.NONE;
+    private int failureCount;
+
+    RosterRefresher(
+            MembershipContext context,
+            LocalRoster local,
+            ClockOffsetEstimator clockOffsets,
+            Consumer<RosterPoll.Result> resultListener) {
+        this.context = context;
+        this.local = local;
+        this.clockOffsets = clockOffsets;
+        this.resultListener = resultListener;
+    }
+
+    /** Polls at once, and periodically from then on. */
+    void refreshNow() {
+        if (poll == null || poll.cancelIfWaiting()) {
+            failureCount = 0;
+            startAttempt();
+        }
+    }
+
+    private void startAttempt() {
+        LocalRoster.Origin origin = local.getOrigin();
+        boolean seedsFirst = origin == LocalRoster.Origin.FOUNDERS || origin == LocalRoster.Origin.PARTIAL_IMPORT;
+        if (!local.isFresh() && seedsFirst == (failureCount % 2 == 0)) {
+            pollSeeds();
+        } else if (failureCount == 0 && (local.isFresh() || origin == LocalRoster.Origin.IMPORT)) {
+            startPoll(
+                    PeerSample.draw(context, local.getTable(), NARROW_PEER_COUNT),
+                    RosterPoll.Requirement.MAJORITY,
+                    this::handleNarrowResult);
+        } else {
+            pollWidely();
+        }
+    }
+
+    private void pollSeeds() {
+        // Seeds that are cut off together with a running router must not make its old roster look confirmed.
+        RosterPoll.Requirement requirement = local.getOrigin() == LocalRoster.Origin.POLL
+                ? RosterPoll.Requirement.FRESH_MAJORITY
+                : RosterPoll.Requirement.MAJORITY;
+        List<Contact> seeds = context.network().seeds().stream().distinct().toList();
+        startPoll(PeerSample.draw(context, seeds, WIDE_PEER_COUNT), requirement, this::handleResult);
+    }
+
+    private void pollWidely() {
+        startPoll(
+                PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
+                RosterPoll.Requirement.MAJORITY_OR_THREE_FRESH,
+                this::handleResult);
+    }
+
+    private void startPoll(
+            PeerSample sample, RosterPoll.Requirement requirement, Consumer<RosterPoll.Result> callback) {
+        timer.cancel();
+        poll = new RosterPoll(context, local, clockOffsets, callback);
+        poll.start(sample, requirement, getTimeoutMillis());
+    }
+
+    private int getTimeoutMillis() {
+        if (local.isFresh()) {
+            return TIMEOUT_MILLIS;
+        }
+        return (failureCount + 1) % LONG_ATTEMPT_PERIOD == 0 && failureCount > FAST_RETRY_COUNT
+                ? Request.MAX_TIMEOUT_MILLIS
+                : SHORT_TIMEOUT_MILLIS;
+    }
+
+    /**
+     * Liars are the majority of a small sample now and then. The next poll undoes a small false change, but a large one
+     * could replace the peers of all later polls, and a false report of its own removal makes a floodfill rejoin.
+     */
+    private void handleNarrowResult(RosterPoll.Result result) {
+        RosterDelta delta = result.delta();
+        boolean critical = delta != null && (result.large() || delta.affects(context.getOwnPosition()));
+        if (critical && local.getTable().size() > NARROW_PEER_COUNT) {
+            pollWidely();
+        } else {
+            handleResult(result);
+        }
+    }
+
+    private void handleResult(RosterPoll.Result result) {
+        poll = null;
+        failureCount = result.delta() == null ? failureCount + 1 : 0;
+        timer = context.schedule(getDelayMillis(result), this::startAttempt);
+        resultListener.accept(result);
+    }
+
+    private long getDelayMillis(RosterPoll.Result result) {
+        RandomGenerator random = context.environment().random();
+        if (failureCount > FAST_RETRY_COUNT) {
+            return random.nextLong(SLOW_RETRY_MILLIS / 2, SLOW_RETRY_MILLIS);
+        }
+        if (failureCount > 0) {
+            return FAST_RETRY_MILLIS;
+        }
+        // The first interval has a wider range, so that routers that start together do not poll together.
+        long minMillis = local.getOrigin() == LocalRoster.Origin.POLL ? MIN_INTERVAL_MILLIS : TIMEOUT_MILLIS;
+        return result.startMonotonicMillis()
+                + random.nextLong(minMillis, MAX_INTERVAL_MILLIS)
+                - context.getMonotonicMillis();
+    }
+}
