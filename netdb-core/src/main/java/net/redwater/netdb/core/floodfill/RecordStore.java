@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordStore {
     private static final int MAX_PENDING_WRITE_COUNT = 1024;
+    private static final long SWEEP_INTERVAL_MILLIS = 30_000;
 
     private final Environment environment;
     private final NetworkParameters parameters;
@@ -50,6 +51,7 @@ final class RecordStore {
                 .metrics()
                 .getCounter("floodfill_failed_writes", "Record writes that the disk failed or refused.");
         environment.storage().load(Storage.Table.RECORDS, this::loadRecord);
+        environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
     }
 
     /** Sets the listener that learns of each routing key whose newer record has become durable. */
@@ -123,7 +125,8 @@ final class RecordStore {
     }
 
     /** Deletes the records whose every older version has expired on every clock (R2). */
-    void deleteObsoleteRecords() {
+    private void deleteObsoleteRecords() {
+        environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
         long nowMillis = environment.clock().getMonotonicMillis();
         deletionTimesMillis.entrySet().removeIf(entry -> {
             if (entry.getValue() > nowMillis || pendingWrites.containsKey(entry.getKey())) {

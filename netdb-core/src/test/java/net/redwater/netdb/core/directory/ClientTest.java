@@ -1,0 +1,154 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ClientTest {
+    private final DirectoryFixture fixture = new DirectoryFixture(8);
+    private final List<DirectoryFixture.Router> closest = fixture.getClosest();
+    private final long nowMillis =
+            fixture.clientRouter.host.getEnvironment().clock().getWallTimeMillis();
+
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"MALFORMED", "ROLLED_BACK", "EXPIRED"})
+    void refusesAnInvalidRecordThatEveryReplicaServes(RejectionReason reason) {
+        serveEverywhere(fixture.records.createInvalid(reason, nowMillis));
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.Rejected(reason));
+    }
+
+    @Test
+    void expiredRecordIsNotFound() {
+        serveEverywhere(fixture.records.createInvalid(RejectionReason.EXPIRED, nowMillis));
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));
+    }
+
+    @Test
+    void restartedClientRefusesAVersionOlderThanOneItHasSeen() {
+        OperationResult.Saved older = (OperationResult.Saved) fixture.publish(1);
+        fixture.publish(2);
+        assertFound(2, true);
+        fixture.clientRouter.restart();
+        serveEverywhere(older.record());
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.Rejected(RejectionReason.ROLLED_BACK));
+    }
+
+    @Test
+    void returnsNoRecordWhoseVersionItCannotSave() {
+        fixture.publish(1);
+        fixture.clientRouter.host.getStorage().setFailing(true);
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void newestVersionWinsOverTwoStaleOrLyingReplicas() {
+        OperationResult.Saved older = (OperationResult.Saved) fixture.publish(1);
+        fixture.publish(2);
+        closest.get(0).serveRecord(older.record());
+        closest.get(1)
+                .handlerOverrides
+                .put(
+                        RequestType.LOOKUP,
+                        request -> request.reply(
+                                new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), false).encode(), null));
+        assertFound(2, true);
+    }
+
+    @Test
+    void finishesUnconfirmedOnThreeReplicasButNotOnTwo() {
+        closest.subList(0, 5).forEach(router -> router.host.crashProcess());
+        assertThat(((OperationResult.Saved) fixture.publish(1)).confirmed()).isFalse();
+        assertFound(1, false);
+        closest.get(5).host.crashProcess();
+        assertThat(List.of(fixture.publish(2), fixture.lookup()))
+                .hasOnlyElementsOfType(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void busyReplicasAreNotTreatedAsSilent() {
+        RequestHandler busyHandler = request -> request.refuse(new DirectoryReply.Busy(700).encode());
+        closest.subList(0, 4)
+                .forEach(router ->
+                        FloodfillServer.REQUEST_TYPES.forEach(type -> router.handlerOverrides.put(type, busyHandler)));
+        assertThat(List.of(fixture.lookup(), fixture.publish(1))).containsOnly(new OperationResult.Busy(700));
+    }
+
+    @Test
+    void publisherRestoredFromItsKeyAloneSupersedesItsLiveRecord() {
+        SignedRecord live = fixture.records.signAt(nowMillis + 50_000);
+        fixture.store(closest.get(0), fixture.routingKey, live);
+        fixture.advanceTime(200);
+        assertThat(((OperationResult.Saved) fixture.publish(1))
+                        .record()
+                        .getHeader()
+                        .version())
+                .isEqualTo(live.getHeader().version() + 1);
+        assertFound(1, true);
+    }
+
+    @Test
+    void concurrentPublishesAreAllSavedAndTheLastWins() {
+        Publisher publisher = fixture.clientRouter.createPublisher();
+        List<OperationResult> results = new ArrayList<>();
+        LongStream.rangeClosed(1, 3)
+                .forEach(tunnelId -> publisher.publish(TestRecords.createBody(tunnelId), results::add));
+        fixture.advanceTime(10_000);
+        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
+        assertFound(3, true);
+    }
+
+    @Test
+    void keepAliveOutlastsTheLifetimeUntilWithdrawn() {
+        Publisher publisher = fixture.clientRouter.createPublisher();
+        publisher.keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {});
+        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis() + 10_000);
+        assertFound(1, true);
+        assertThat(fixture.<OperationResult>awaitResult(publisher::withdraw)).isInstanceOf(OperationResult.Saved.class);
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));
+    }
+
+    @Test
+    void keepAliveWarnsBeforeTheRecordLapses() {
+        List<Long> expiries = new ArrayList<>();
+        fixture.clientRouter.createPublisher().keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {
+            @Override
+            public void handleLapseWarning(long expiresAtMillis) {
+                expiries.add(expiresAtMillis);
+            }
+        });
+        fixture.advanceTime(1000);
+        closest.forEach(router -> router.host.crashProcess());
+        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis() - 20_000);
+        assertThat(expiries)
+                .hasSize(1)
+                .allMatch(expiry -> expiry >= nowMillis + TestRecords.PARAMETERS.serviceLifetimeMillis());
+    }
+
+    private void serveEverywhere(SignedRecord record) {
+        closest.forEach(router -> router.serveRecord(record));
+    }
+
+    private void assertFound(long expectedTunnelId, boolean expectedConfirmed) {
+        assertThat(fixture.lookup()).isInstanceOfSatisfying(OperationResult.Found.class, found -> {
+            assertThat(found.body()).isEqualTo(TestRecords.createBody(expectedTunnelId));
+            assertThat(found.confirmed()).isEqualTo(expectedConfirmed);
+        });
+    }
+}

@@ -1,0 +1,212 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.client.ClientFactory;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.testing.InMemoryNetwork;
+import net.redwater.netdb.core.testing.TestHost;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.RequestType;
+
+/** Floodfills with a fixed table, and a client router whose tunnels are direct channels with different names. */
+final class DirectoryFixture {
+    static final int MAX_RECORD_COUNT = 300;
+
+    final TestRecords records = new TestRecords("service");
+    final InMemoryNetwork network = new InMemoryNetwork(1, records.crypto);
+    final NetworkDefinition definition =
+            new NetworkDefinition(TestRecords.PARAMETERS, (key, wallTimeMillis) -> 0, List.of(), List.of());
+    final RoutingKey routingKey =
+            definition.getRoutingKey(records.crypto, records.service.address().key(), 0);
+    final Router clientRouter = new Router();
+    final Map<Contact, Router> floodfills = new LinkedHashMap<>();
+    FloodfillTable table;
+
+    DirectoryFixture(int floodfillCount) {
+        network.setDelayMillis(10);
+        List<Floodfill> members = new ArrayList<>();
+        for (int index = 0; index < floodfillCount; index++) {
+            Router router = new Router();
+            floodfills.put(router.contact, router);
+            members.add(new Floodfill(router.contact, index));
+        }
+        table = FloodfillTable.of(members);
+        floodfills.values().forEach(Router::restart);
+        clientRouter.restart();
+        advanceTime(4000);
+    }
+
+    void advanceTime(long millis) {
+        network.getScheduler().advanceTime(millis);
+    }
+
+    List<Router> getClosest() {
+        return table.getReplicas(routingKey).closest().stream()
+                .map(floodfills::get)
+                .toList();
+    }
+
+    void removeFloodfills(List<Router> removed) {
+        removed.forEach(router -> floodfills.remove(router.contact).host.crashProcess());
+        table = FloodfillTable.of(table.getFloodfills().stream()
+                .filter(member -> floodfills.containsKey(member.contact()))
+                .toList());
+        floodfills.values().forEach(router -> router.listener.run());
+    }
+
+    OperationResult publish(long tunnelId) {
+        return awaitResult(
+                callback -> clientRouter.createPublisher().publish(TestRecords.createBody(tunnelId), callback));
+    }
+
+    OperationResult lookup() {
+        return awaitResult(callback ->
+                clientRouter.factory.createClient("reader", clientRouter).lookup(records.service.address(), callback));
+    }
+
+    DirectoryReply store(Router floodfill, RoutingKey key, SignedRecord record) {
+        return query(floodfill, new StoreQuery(key, record.getStamp()).encode(RequestType.STORE), record.getBytes());
+    }
+
+    DirectoryReply query(Router floodfill) {
+        return query(floodfill, new LookupQuery(routingKey, VersionStamp.NONE).encode(), null);
+    }
+
+    private DirectoryReply query(Router floodfill, byte[] payload, byte[] upload) {
+        Request request = new Request(
+                List.of(new Request.Target(floodfill.contact, payload, false)), List.of(), 1, upload, true, 1000);
+        Response response = awaitResult(callback -> clientRouter.channel.send(request, callback));
+        return DirectoryReply.decode(response.replies().get(0).payload());
+    }
+
+    <T> T awaitResult(Consumer<Consumer<T>> operation) {
+        List<T> results = new ArrayList<>();
+        operation.accept(results::add);
+        network.getScheduler().runUntil(() -> !results.isEmpty(), 10_000);
+        assertThat(results).hasSize(1);
+        return results.get(0);
+    }
+
+    final class Router implements MembershipView, TunnelPool {
+        final TestHost host = network.addHost();
+        final RouterIdentity identity =
+                RouterIdentity.derive(records.crypto, host.getEnvironment().generateRandomBytes(32));
+        final Contact contact = Contact.of(identity, host.getEndpoint());
+        final Map<RequestType, RequestHandler> handlerOverrides = new EnumMap<>(RequestType.class);
+        FloodfillServer server;
+        ClientFactory factory;
+        Channel channel;
+        Runnable listener;
+
+        void restart() {
+            host.crashProcess();
+            Exchange exchange = new Exchange(host.getEnvironment(), TestRecords.PARAMETERS, identity, position -> null);
+            host.setReceiver(
+                    (source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
+            channel = exchange.getDirectChannel();
+            factory = new ClientFactory(host.getEnvironment(), definition, identity, this);
+            server = new FloodfillServer(
+                    host.getEnvironment(), definition, identity.key(), this, channel, MAX_RECORD_COUNT);
+            for (RequestType type : FloodfillServer.REQUEST_TYPES) {
+                exchange.register(
+                        type,
+                        request -> handlerOverrides.getOrDefault(type, server).handleRequest(request));
+            }
+            server.start();
+        }
+
+        Publisher createPublisher() {
+            return factory.createPublisher(records.service, this);
+        }
+
+        void serveRecord(SignedRecord record) {
+            handlerOverrides.put(
+                    RequestType.LOOKUP,
+                    request -> request.reply(
+                            new DirectoryReply.Answer(record.getStamp(), false).encode(), record.getBytes()));
+        }
+
+        @Override
+        public FloodfillTable getTable() {
+            return table;
+        }
+
+        @Override
+        public List<FloodfillTable> getWriteTables() {
+            return List.of(table);
+        }
+
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public boolean isIsolated() {
+            return false;
+        }
+
+        @Override
+        public void addListener(Runnable newListener) {
+            listener = newListener;
+        }
+
+        @Override
+        public List<Tunnel> getTunnels() {
+            return List.of(new NamedTunnel(1, channel), new NamedTunnel(2, channel));
+        }
+
+        @Override
+        public Cancellable addDemand(Runnable demandListener) {
+            return Cancellable.NONE;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private record NamedTunnel(int name, Channel channel) implements Tunnel {
+        @Override
+        public long getRoundTripMillis() {
+            return 0;
+        }
+
+        @Override
+        public List<RecordKey> getRelayKeys() {
+            return List.of(new RecordKey(name, 0, 0, 0));
+        }
+
+        @Override
+        public Cancellable send(Request request, Consumer<Response> callback) {
+            return channel.send(request, callback);
+        }
+    }
+}

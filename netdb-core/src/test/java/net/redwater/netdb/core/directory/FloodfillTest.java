@@ -1,0 +1,111 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.runtime.Storage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FloodfillTest {
+    private final DirectoryFixture fixture = new DirectoryFixture(12);
+    private final DirectoryFixture.Router floodfill = fixture.getClosest().get(0);
+    private final long nowMillis = floodfill.host.getEnvironment().clock().getWallTimeMillis();
+    private final SignedRecord record = fixture.records.signAt(nowMillis);
+
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"MALFORMED", "ROLLED_BACK"})
+    void refusesAnInvalidRecordWithItsReason(RejectionReason reason) {
+        assertThat(store(fixture.records.createInvalid(reason, nowMillis)))
+                .isEqualTo(new DirectoryReply.Rejected(reason));
+        assertThat(floodfill.server.getRecords()).isEmpty();
+    }
+
+    @Test
+    void refusesAnOlderVersion() {
+        assertThat(store(record)).isEqualTo(new DirectoryReply.Stored());
+        assertThat(store(fixture.records.signAt(nowMillis - 1)))
+                .isEqualTo(new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK));
+    }
+
+    @Test
+    void floodsAStoreToEveryReplicaAndNoOtherFloodfill() {
+        store(record);
+        fixture.advanceTime(200);
+        assertThat(fixture.floodfills.values().stream()
+                        .filter(router -> !router.server.getRecords().isEmpty())
+                        .map(router -> router.contact))
+                .containsExactlyInAnyOrderElementsOf(
+                        fixture.table.getReplicas(fixture.routingKey).getMembers());
+    }
+
+    @Test
+    void failedFsyncGivesBusyAndServesNothing() {
+        floodfill.host.getStorage().setFailing(true);
+        assertThat(store(record)).isInstanceOf(DirectoryReply.Busy.class);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, false));
+    }
+
+    @Test
+    void restartedFloodfillAnswersOnlyAfterFetchingWhatItMissed() {
+        floodfill.host.crashProcess();
+        OperationResult.Saved saved = (OperationResult.Saved) fixture.publish(1);
+        fixture.advanceTime(20_000);
+        floodfill.restart();
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
+        fixture.advanceTime(3500);
+        assertThat(fixture.query(floodfill))
+                .isEqualTo(new DirectoryReply.Answer(saved.record().getStamp(), false));
+    }
+
+    @Test
+    void catchUpWithoutAQuorumIsProvisionalUntilThePeersReturn() {
+        store(record);
+        List<DirectoryFixture.Router> crashed = fixture.getClosest().subList(1, 4);
+        crashed.forEach(router -> router.host.crashProcess());
+        floodfill.restart();
+        fixture.advanceTime(7000);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.Answer(record.getStamp(), true));
+        crashed.forEach(DirectoryFixture.Router::restart);
+        fixture.advanceTime(7000);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.Answer(record.getStamp(), false));
+    }
+
+    @Test
+    void newReplicaReadsFromTheFormerGroups() {
+        store(record);
+        fixture.advanceTime(200);
+        fixture.removeFloodfills(fixture.getClosest().subList(0, 4));
+        List<DirectoryFixture.Router> newcomers = fixture.getClosest().stream()
+                .filter(router -> router.server.getRecords().isEmpty())
+                .toList();
+        assertThat(newcomers).isNotEmpty().map(fixture::query).containsOnly(new DirectoryReply.NotReady());
+        fixture.advanceTime(7000);
+        assertThat(newcomers).map(fixture::query).containsOnly(new DirectoryReply.Answer(record.getStamp(), true));
+    }
+
+    @Test
+    void keepsARecordThroughAClockStepUntilItsRetentionEnds() {
+        store(record);
+        floodfill.host.setClockOffsetMillis(Duration.ofDays(1).toMillis());
+        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis());
+        assertThat(floodfill.server.getRecords()).hasSize(1);
+        fixture.advanceTime(3 * TestRecords.PARAMETERS.maxClockSkewMillis());
+        assertThat(floodfill.server.getRecords()).isEmpty();
+        assertThat(floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS))
+                .isEmpty();
+    }
+
+    private DirectoryReply store(SignedRecord signedRecord) {
+        return fixture.store(floodfill, fixture.routingKey, signedRecord);
+    }
+}
