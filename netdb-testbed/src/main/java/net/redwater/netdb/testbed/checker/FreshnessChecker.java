@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks promise 1, and that a confirmed answer is never older than a confirmed save. */
 final class FreshnessChecker {
-    private static final long DEADLINE_MICROS = 10_000_000;
 
     private final GroundTruth truth;
     private final PartialReport report;
@@ -54,7 +53,7 @@ final class FreshnessChecker {
         if (isStale(lookup, save)) {
             findings.addOperation(
                     promised ? FindingKind.PROMISE_1 : FindingKind.STALE_LOOKUP, "stale record", lookup, save);
-        } else if (!lookup.isFound() || lookup.endMicros() - lookup.scheduledMicros() > DEADLINE_MICROS) {
+        } else if (!lookup.isFound() || lookup.endMicros() - lookup.scheduledMicros() > Operation.DEADLINE_MICROS) {
             String problem = lookup.isFound() ? "answer after more than 10 s" : "no record";
             findings.addOperation(promised ? FindingKind.PROMISE_1 : FindingKind.FAILED_LOOKUP, problem, lookup, save);
         }

@@ -4,7 +4,9 @@ import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.history.RouterRecorder;
+import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Measurement;
@@ -28,11 +30,29 @@ public final class HistoryChecker {
         statistics = new StatisticsCollector(truth, report);
     }
 
+    /**
+     * Ends the recording of {@code history} and checks it.
+     *
+     * @param measuredStartMicros the Unix time from which the plan's event times count
+     * @param publishes the publishes of all hosts
+     * @param clockAllowanceMicros how far two hosts' clocks may differ; 0 for a single host
+     */
+    public static PartialReport check(
+            Plan plan,
+            long measuredStartMicros,
+            HostHistory history,
+            PublishHistory publishes,
+            long clockAllowanceMicros) {
+        PlanTranslator translator = new PlanTranslator(plan, measuredStartMicros);
+        GroundTruth truth = new GroundTruth(translator.createTimelines(), new PlannedKeySpace(plan), publishes);
+        return new HistoryChecker(truth, translator.createMeasurement(clockAllowanceMicros)).checkHost(history);
+    }
+
     PartialReport checkHost(HostHistory history) {
         history.finish();
         for (RouterRecorder recorder : history.getRecorders()) {
             int routerIndex = recorder.getRouterIndex();
-            IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex);
+            IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex, history.isImported());
             recorder.forEachLookup(lookup -> checkLookup(lookup, integrity));
             recorder.forEachPublish(this::checkPublish);
             recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, report, routerIndex));

@@ -11,12 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks promise 2 for the one client identity of a router. Lookups must arrive in the order in which they ended. */
 final class IntegrityChecker {
+    /** How much of its history a killed process can lose. */
+    private static final long MAX_UNRECORDED_MICROS = 3_000_000;
+
+    private final GroundTruth truth;
+    private final boolean publishesMayBeLost;
     private final RouterTimeline reader;
     private final PartialReport report;
     private final FindingWriter findings;
     private final Map<KeyId, Operation> newestAnswers = new HashMap<>();
 
-    IntegrityChecker(GroundTruth truth, PartialReport report, int routerIndex) {
+    /** {@code publishesMayBeLost} is true if a crash can take the end of a publisher's history with it. */
+    IntegrityChecker(GroundTruth truth, PartialReport report, int routerIndex, boolean publishesMayBeLost) {
+        this.truth = truth;
+        this.publishesMayBeLost = publishesMayBeLost;
         this.report = report;
         reader = truth.getRouter(routerIndex);
         findings = new FindingWriter(truth, report);
@@ -28,7 +36,7 @@ final class IntegrityChecker {
         }
         report.incrementCount(CheckCount.PROMISE_2_RECORDS);
         Operation publish = key.findPublish(lookup.version());
-        String problem = findProblem(lookup, publish);
+        String problem = findProblem(lookup, key, publish);
         if (problem == null) {
             newestAnswers.put(lookup.key(), lookup);
         } else {
@@ -36,15 +44,14 @@ final class IntegrityChecker {
         }
     }
 
-    private @Nullable String findProblem(Operation lookup, @Nullable Operation publish) {
+    private @Nullable String findProblem(Operation lookup, KeyHistory key, @Nullable Operation publish) {
         if (publish == null
-                || publish.startMicros()
+                ? !mayBeUnrecorded(lookup, key)
+                : publish.startMicros()
                         > lookup.endMicros() + report.measurement().clockAllowanceMicros()) {
             return "version that the owner had not published";
         }
-        // The expiry of a publish is known only if it was saved.
-        if (publish.bodyChecksum() != lookup.bodyChecksum()
-                || (publish.expiresAtMillis() != 0 && publish.expiresAtMillis() != lookup.expiresAtMillis())) {
+        if (publish != null && !hasSameContent(lookup, publish)) {
             return "content that the owner had not published";
         }
         if (lookup.expiresAtMillis() < lookup.getEndWallTimeMillis()) {
@@ -58,5 +65,26 @@ final class IntegrityChecker {
                     + findings.formatTime(previous.endMicros()) + ",";
         }
         return null;
+    }
+
+    /** The expiry of a service's publish is known only if it was saved. */
+    private static boolean hasSameContent(Operation lookup, Operation publish) {
+        return publish.bodyChecksum() == lookup.bodyChecksum()
+                && (publish.expiresAtMillis() == 0 || publish.expiresAtMillis() == lookup.expiresAtMillis());
+    }
+
+    /**
+     * Returns whether the owner may have signed a version that is in no history: during a publish of the same body that
+     * continued above a higher version (R1) and then failed, or just before its process was killed.
+     */
+    private boolean mayBeUnrecorded(Operation lookup, KeyHistory key) {
+        Operation previous = key.findPreviousPublish(lookup.version());
+        if (previous == null) {
+            return false;
+        }
+        return key.hasFailedPublish(lookup.bodyChecksum())
+                || (publishesMayBeLost
+                        && truth.getRouter(previous.routerIndex())
+                                .isDisconnected(previous.startMicros(), lookup.endMicros() + MAX_UNRECORDED_MICROS));
     }
 }

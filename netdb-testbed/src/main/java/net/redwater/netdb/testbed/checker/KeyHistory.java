@@ -35,6 +35,12 @@ final class KeyHistory {
         return publishesByVersion.get(version);
     }
 
+    /** Returns the publish of the highest version below {@code version}. */
+    @Nullable
+    Operation findPreviousPublish(long version) {
+        return findNewest(publish -> publish.version() < version);
+    }
+
     /** Returns the publish of the highest version that was saved before {@code timeMicros}. */
     @Nullable
     Operation findNewestSave(long timeMicros) {
@@ -58,6 +64,10 @@ final class KeyHistory {
                         keySpace.getEpoch(key, save.expiresAtMillis()))
                 .mapToObj(this::getNeighborhood)
                 .toList();
+    }
+
+    boolean hasFailedPublish(int bodyChecksum) {
+        return findNewest(publish -> publish.outcome().isFailure() && publish.bodyChecksum() == bodyChecksum) != null;
     }
 
     Stream<Operation> streamSaves() {

@@ -20,6 +20,7 @@ final class StatisticsCollector {
     private final GroundTruth truth;
     private final PartialReport report;
     private final Measurement measurement;
+    private long sentBytes;
 
     StatisticsCollector(GroundTruth truth, PartialReport report) {
         this.truth = truth;
@@ -53,27 +54,31 @@ final class StatisticsCollector {
     }
 
     void addHost(HostHistory history) {
-        long firstSecond = measurement.startMicros() / 1_000_000;
-        for (int second = 0; second < measurement.durationSeconds(); second++) {
-            for (TrafficCounter counter : TrafficCounter.values()) {
-                report.timeline()
-                        .getInterval(second)
-                        .addTraffic(counter, history.getTraffic(firstSecond + second, counter));
+
+        List<RouterRecorder> recorders = history.getRecorders();
+        long busiestFloodfillBytes = 0;
+        for (RouterRecorder recorder : recorders) {
+            long initialBytes = sentBytes;
+            recorder.getTrafficLog().replay(this::addTraffic);
+            if (truth.getRouter(recorder.getRouterIndex()).isFloodfill()) {
+                busiestFloodfillBytes = Math.max(busiestFloodfillBytes, sentBytes - initialBytes);
             }
         }
-        List<RouterRecorder> recorders = history.getRecorders();
-        long busiestFloodfillBytes = recorders.stream()
-                .filter(recorder -> truth.getRouter(recorder.getRouterIndex()).isFloodfill())
-                .mapToLong(recorder -> recorder.getSentBytes(firstSecond, firstSecond + measurement.durationSeconds()))
-                .max()
-                .orElse(0);
         int firstRouterIndex = recorders.isEmpty() ? -1 : recorders.get(0).getRouterIndex();
         report.hosts().add(new HostUsage(firstRouterIndex, history.getCpuMicros(), busiestFloodfillBytes));
     }
 
+    private void addTraffic(long unixSecond, TrafficCounter counter, long amount) {
+        long second = unixSecond - measurement.startMicros() / 1_000_000;
+        if (second >= 0 && second < measurement.durationSeconds()) {
+            report.timeline().getInterval((int) second).addTraffic(counter, amount);
+            sentBytes += counter == TrafficCounter.TOTAL_BYTES ? amount : 0;
+        }
+    }
+
     private void addToTarget(TargetStatistics statistics, Operation lookup, @Nullable Operation liveSave) {
         Target target = statistics.target();
-        KeyId targetKey = KeyId.ofService(target.serviceIndex());
+        KeyId targetKey = KeyId.ofService(target.rank() - 1);
         double seconds = measurement.toSeconds(lookup.scheduledMicros());
         if (seconds >= target.untilSeconds()) {
             return;

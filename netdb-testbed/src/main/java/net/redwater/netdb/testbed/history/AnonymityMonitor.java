@@ -140,9 +140,14 @@ final class AnonymityMonitor {
     }
 
     private void addLeak(Leak.Kind kind, String detail) {
+        addLeak(new Leak(kind, 1, clockMicros.getAsLong(), detail));
+    }
+
+    void addLeak(Leak leak) {
         leaks.merge(
-                kind,
-                new Leak(kind, 1, clockMicros.getAsLong(), detail),
-                (first, unused) -> new Leak(kind, first.count() + 1, first.firstTimeMicros(), first.detail()));
+                leak.kind(),
+                leak,
+                (first, next) ->
+                        new Leak(first.kind(), first.count() + next.count(), first.firstTimeMicros(), first.detail()));
     }
 }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.history;
 
+import java.nio.ByteBuffer;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ final class Datagrams {
 
     static @Nullable DatagramType findType(byte[] datagram) {
         return datagram.length == 0 ? null : TYPES_BY_CODE[datagram[0] & 0xff];
+    }
+
+    /** Returns the ID that follows the type byte in every datagram of an exchange, or 0 if there is none. */
+    static int getQueryId(byte[] datagram) {
+        return datagram.length > Integer.BYTES ? ByteBuffer.wrap(datagram).getInt(1) : 0;
     }
 
     static boolean isTunnelTraffic(byte[] datagram) {

@@ -1,19 +1,17 @@
 package net.redwater.netdb.testbed.history;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 
-/** The recorders of one process. Thread-safe, but read it only after the routers' threads have stopped. */
+/** The recorders of one host. Thread-safe, but read it only after the routers' threads have stopped. */
 public final class HostHistory {
     private final LongSupplier clockMicros;
     private final Map<Integer, RouterRecorder> recorders = new ConcurrentSkipListMap<>();
-    private final Map<Long, Map<TrafficCounter, Long>> trafficBySecond = new HashMap<>();
     private volatile long cpuMicros;
+    private volatile boolean imported;
 
     /** {@code clockMicros} gives Unix time without any injected skew. */
     public HostHistory(LongSupplier clockMicros) {
@@ -26,12 +24,28 @@ public final class HostHistory {
 
     /** Creates a recorder with its own clock, for a simulator whose threads are at different virtual times. */
     public RouterRecorder createRecorder(int routerIndex, LongSupplier routerClockMicros) {
-        RouterRecorder recorder =
-                new RouterRecorder(routerIndex, routerClockMicros, new TrafficLog(this, routerClockMicros));
+        RouterRecorder recorder = new RouterRecorder(routerIndex, routerClockMicros);
         if (recorders.putIfAbsent(routerIndex, recorder) != null) {
             throw new IllegalArgumentException("routerIndex " + routerIndex + " already has a recorder");
         }
         return recorder;
+    }
+
+    /**
+     * Appends a result of {@link RouterRecorder#exportIncrement}. Each router's increments must arrive in order; they
+     * may come from successive processes. Throws {@link MalformedMessageException} if {@code bytes} is no increment.
+     */
+    public void importIncrement(byte[] bytes) {
+        Increment increment = Increment.decode(bytes);
+        recorders
+                .computeIfAbsent(increment.routerIndex(), routerIndex -> new RouterRecorder(routerIndex, clockMicros))
+                .importIncrement(increment);
+        imported = true;
+    }
+
+    /** Returns whether this history comes from increments, which lack the last moments of a killed process. */
+    public boolean isImported() {
+        return imported;
     }
 
     /** Returns the recorders in the order of their router indexes. */
@@ -59,16 +73,5 @@ public final class HostHistory {
 
     public long getCpuMicros() {
         return cpuMicros;
-    }
-
-    /** Returns the sum of {@code counter} over this host's routers during one second of Unix time. */
-    public synchronized long getTraffic(long second, TrafficCounter counter) {
-        return trafficBySecond.getOrDefault(second, Map.of()).getOrDefault(counter, 0L);
-    }
-
-    synchronized void addTraffic(long second, TrafficCounter counter, long amount) {
-        trafficBySecond
-                .computeIfAbsent(second, unused -> new EnumMap<>(TrafficCounter.class))
-                .merge(counter, amount, Long::sum);
     }
 }

@@ -23,6 +23,9 @@ public record Operation(
         int bodyChecksum,
         long clockOffsetMillis) {
 
+    /** Every call has to end within this time (R6). */
+    public static final long DEADLINE_MICROS = 10_000_000;
+
     public boolean isFound() {
         return outcome.getStatus() == OperationResult.Status.FOUND;
     }

@@ -1,12 +1,28 @@
 package net.redwater.netdb.testbed.history;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A sequence of operations at about 25 bytes each. Times are stored as differences, which keeps the varints short. */
 final class OperationLog {
     private final VarintLog log = new VarintLog();
+    private final Decoder exportDecoder = new Decoder(log);
     private int previousRouterIndex;
     private long previousScheduledMicros;
+
+    static byte[] encode(List<Operation> operations) {
+        OperationLog encoder = new OperationLog();
+        operations.forEach(encoder::append);
+        return encoder.log.exportBytes();
+    }
+
+    /** Throws {@link MalformedMessageException} if {@code bytes} is not a sequence of operations. */
+    static List<Operation> decode(byte[] bytes) {
+        VarintLog source = new VarintLog();
+        source.importBytes(bytes);
+        return new Decoder(source).readRemaining();
+    }
 
     void append(Operation operation) {
         long startMillis = operation.startMicros() / 1000;
@@ -25,24 +41,47 @@ final class OperationLog {
     }
 
     void forEach(Consumer<Operation> visitor) {
-        decode(log, visitor);
+        new Decoder(log).forEachRemaining(visitor);
     }
 
-    byte[] toByteArray() {
-        return log.toByteArray();
+    /** Returns the operations that were appended since the previous call. */
+    List<Operation> exportOperations() {
+        return exportDecoder.readRemaining();
     }
 
-    /** Throws {@link MalformedMessageException} if {@code source} is not a sequence of operations. */
-    static void decode(VarintLog source, Consumer<Operation> visitor) {
-        int routerIndex = 0;
-        long scheduledMicros = 0;
-        for (VarintLog.Cursor cursor = source.createCursor(); cursor.hasNext(); ) {
+    /** Exchanges 0 and {@code base}, so that an absent value takes one byte once {@code base} is subtracted. */
+    private static long swapZero(long value, long base) {
+        return value == 0 || value == base ? base - value : value;
+    }
+
+    private static final class Decoder {
+        private final VarintLog.Cursor cursor;
+        private int routerIndex;
+        private long scheduledMicros;
+
+        Decoder(VarintLog source) {
+            cursor = source.createCursor();
+        }
+
+        List<Operation> readRemaining() {
+            List<Operation> operations = new ArrayList<>();
+            forEachRemaining(operations::add);
+            return operations;
+        }
+
+        void forEachRemaining(Consumer<Operation> visitor) {
+            while (cursor.hasNext()) {
+                visitor.accept(readOperation());
+            }
+        }
+
+        private Operation readOperation() {
             routerIndex += (int) cursor.read();
             KeyId key = KeyId.decode(cursor.read());
             scheduledMicros += cursor.read();
             long startMicros = scheduledMicros + cursor.read();
             long startMillis = startMicros / 1000;
-            visitor.accept(new Operation(
+            return new Operation(
                     routerIndex,
                     key,
                     scheduledMicros,
@@ -52,12 +91,7 @@ final class OperationLog {
                     swapZero(cursor.read() + startMillis, startMillis),
                     swapZero(cursor.read() + startMillis, startMillis),
                     (int) cursor.read(),
-                    cursor.read()));
+                    cursor.read());
         }
-    }
-
-    /** Exchanges 0 and {@code base}, so that an absent value takes one byte once {@code base} is subtracted. */
-    private static long swapZero(long value, long base) {
-        return value == 0 || value == base ? base - value : value;
     }
 }

@@ -29,14 +29,22 @@ final class PendingOperation {
         this.version = version;
     }
 
+    boolean isSupersededBy(SignedRecord record) {
+        return version != 0 && version < record.getStamp().version();
+    }
+
     void setRecord(SignedRecord record) {
         version = record.getStamp().version();
         expiresAtMillis = record.getHeader().expiresAtMillis();
     }
 
     void setBody(RecordBody body) {
+        setEncodedBody((body instanceof ServiceRecord service ? restoreDefaultExpiries(service) : body).encode());
+    }
+
+    void setEncodedBody(byte[] plaintext) {
         CRC32C checksum = new CRC32C();
-        checksum.update((body instanceof ServiceRecord service ? restoreDefaultExpiries(service) : body).encode());
+        checksum.update(plaintext);
         bodyChecksum = (int) checksum.getValue();
     }
 
@@ -47,6 +55,10 @@ final class PendingOperation {
                 ? new EntryPoint(entryPoint.gateway(), entryPoint.tunnelId(), EntryPoint.RECORD_EXPIRY)
                 : entryPoint);
         return new ServiceRecord(entryPoints, service.options());
+    }
+
+    boolean isOverdue(long nowMicros) {
+        return nowMicros - startMicros > Operation.DEADLINE_MICROS;
     }
 
     Operation complete(Outcome outcome, long endMicros, long clockOffsetMillis) {

@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
@@ -33,21 +32,18 @@ public record PublishHistory(List<Operation> publishes) {
             if (!Arrays.equals(input.readNBytes(FORMAT_MARKER.length), FORMAT_MARKER)) {
                 throw new MalformedMessageException("unknown format marker");
             }
-            List<Operation> publishes = new ArrayList<>();
-            OperationLog.decode(VarintLog.wrap(input.readAllBytes()), publishes::add);
-            return new PublishHistory(publishes);
+            return new PublishHistory(OperationLog.decode(input.readAllBytes()));
         } catch (IOException | MalformedMessageException e) {
             throw new IOException("cannot read publish history " + file + ": " + e, e);
         }
     }
 
     public void write(Path file) throws IOException {
-        OperationLog log = new OperationLog();
-        publishes.forEach(log::append);
+
         try (OutputStream compressed = Files.newOutputStream(file);
                 OutputStream output = new GZIPOutputStream(compressed)) {
             output.write(FORMAT_MARKER);
-            output.write(log.toByteArray());
+            output.write(OperationLog.encode(publishes));
         }
     }
 }

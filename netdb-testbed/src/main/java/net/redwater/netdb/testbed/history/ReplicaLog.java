@@ -23,6 +23,7 @@ public final class ReplicaLog {
     private static final int PUT = 1;
     private static final int REMOVE = 2;
     private static final int SNAPSHOT = 3;
+    private static final int CLEAR = 4;
 
     private final VarintLog log = new VarintLog();
     private long[] previousPositions = new long[0];
@@ -40,6 +41,10 @@ public final class ReplicaLog {
                 (key, record) -> changes.put(key.position(), record.getStamp().version()));
         long[] positions = changes.keySet().stream().mapToLong(Long::longValue).toArray();
         long[] versions = changes.values().stream().mapToLong(Long::longValue).toArray();
+        if (previousPositions.length == 0) {
+            // These entries may be appended to those of an earlier process.
+            log.append(CLEAR);
+        }
         for (int index = 0; index < previousPositions.length; index++) {
             if (changes.containsKey(previousPositions[index])) {
                 changes.remove(previousPositions[index], previousVersions[index]);
@@ -53,6 +58,10 @@ public final class ReplicaLog {
         previousVersions = versions;
     }
 
+    VarintLog getEntries() {
+        return log;
+    }
+
     public void replay(Visitor visitor) {
         Map<Long, Long> versionsByPosition = new HashMap<>();
         for (VarintLog.Cursor cursor = log.createCursor(); cursor.hasNext(); ) {
@@ -60,6 +69,7 @@ public final class ReplicaLog {
                 case ACKNOWLEDGEMENT -> visitor.handleAcknowledgement(cursor.read(), cursor.read(), cursor.read());
                 case PUT -> versionsByPosition.put(cursor.read(), cursor.read());
                 case REMOVE -> versionsByPosition.remove(cursor.read());
+                case CLEAR -> versionsByPosition.clear();
                 default -> visitor.handleSnapshot(versionsByPosition, cursor.read(), cursor.read());
             }
         }

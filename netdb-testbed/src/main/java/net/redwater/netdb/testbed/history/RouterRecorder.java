@@ -31,11 +31,13 @@ public final class RouterRecorder {
     private final TrafficMonitor trafficMonitor;
     private final AnonymityMonitor anonymityMonitor;
     private LongSupplier wallClockMillis;
+    private boolean exported;
+    private Increment.OpenState importedState = Increment.OpenState.EMPTY;
 
-    RouterRecorder(int routerIndex, LongSupplier clockMicros, TrafficLog trafficLog) {
+    RouterRecorder(int routerIndex, LongSupplier clockMicros) {
         this.routerIndex = routerIndex;
         this.clockMicros = clockMicros;
-        this.trafficLog = trafficLog;
+        trafficLog = new TrafficLog(clockMicros);
         trafficMonitor = new TrafficMonitor(trafficLog);
         anonymityMonitor = new AnonymityMonitor(clockMicros);
         wallClockMillis = () -> clockMicros.getAsLong() / 1000;
@@ -65,10 +67,18 @@ public final class RouterRecorder {
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
                 RequestHandler intercepted = interceptors.interceptHandler(type, handler);
+                boolean isStore = type == RequestType.STORE || type == RequestType.FLOOD;
                 return request -> {
+                    trafficMonitor.handleRequest(type);
                     anonymityMonitor.handlePayload(request.getPayload());
-                    intercepted.handleRequest(request);
+                    intercepted.handleRequest(
+                            isStore ? new ObservedStoreRequest(request, RouterRecorder.this) : request);
                 };
+            }
+
+            @Override
+            public Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
+                return beginOwnPublish(record).andThen(interceptors.observeOwnPublish(record));
             }
 
             @Override
@@ -80,6 +90,7 @@ public final class RouterRecorder {
 
     /** Records a datagram immediately before the router handles it. */
     public void recordReceived(Endpoint source, byte[] datagram) {
+        trafficMonitor.handleReceived(source, datagram);
         anonymityMonitor.handleReceived(datagram);
     }
 
@@ -129,18 +140,68 @@ public final class RouterRecorder {
         return anonymityMonitor.getLeaks();
     }
 
-    /** Returns the bytes sent in a half-open range of Unix seconds. */
-    public long getSentBytes(long fromSecond, long untilSecond) {
-        return trafficLog.getSentBytes(fromSecond, untilSecond);
+    public TrafficLog getTrafficLog() {
+        return trafficLog;
     }
 
     public void forEachPublish(Consumer<Operation> visitor) {
         publishes.forEach(visitor);
     }
 
+    /** Returns everything recorded since the previous call, for {@link HostHistory#importIncrement}. */
+    public byte[] exportIncrement() {
+        trafficLog.flush();
+        Increment increment = new Increment(
+                routerIndex,
+                !exported,
+                lookups.exportOperations(),
+                publishes.exportOperations(),
+                replicaLog.getEntries().exportBytes(),
+                trafficLog.getEntries().exportBytes(),
+                new Increment.OpenState(copyPendingOperations(lookups), copyPendingOperations(publishes), getLeaks()));
+        exported = true;
+        return increment.encode();
+    }
+
+    void importIncrement(Increment increment) {
+        if (increment.first()) {
+            closeImportedState();
+        }
+        increment.lookups().forEach(lookups::append);
+        increment.publishes().forEach(publishes::append);
+        replicaLog.getEntries().importBytes(increment.replicaEntries());
+        trafficLog.getEntries().importBytes(increment.trafficEntries());
+        importedState = increment.openState();
+    }
+
     void finish() {
+        closeImportedState();
         endPendingOperations(Outcome.UNFINISHED);
         trafficLog.flush();
+    }
+
+    /** Returns the pending operations of {@code log} as they would count if the process were killed now. */
+    private List<Operation> copyPendingOperations(OperationLog log) {
+        long nowMicros = clockMicros.getAsLong();
+        return pendingOperations.keySet().stream()
+                .filter(operation -> log.equals(pendingOperations.get(operation)))
+                .map(operation -> completeOperation(
+                        operation, operation.isOverdue(nowMicros) ? Outcome.UNFINISHED : Outcome.ABANDONED))
+                .toList();
+    }
+
+    private void closeImportedState() {
+        importedState.lookups().forEach(lookups::append);
+        importedState.publishes().forEach(publishes::append);
+        importedState.leaks().forEach(anonymityMonitor::addLeak);
+        importedState = Increment.OpenState.EMPTY;
+    }
+
+    private Consumer<OperationResult> beginOwnPublish(SignedRecord record) {
+        PendingOperation publish = beginOperation(publishes, KeyId.ofRouter(routerIndex), clockMicros.getAsLong());
+        publish.setRecord(record);
+        publish.setEncodedBody(record.getBody());
+        return result -> recordResult(publish, result);
     }
 
     private PendingOperation beginOperation(OperationLog log, KeyId key, long scheduledMicros) {
@@ -159,18 +220,22 @@ public final class RouterRecorder {
             operation.setRecord(found.record());
             operation.setBody(found.body());
         } else if (result instanceof OperationResult.Saved saved) {
+            if (operation.isSupersededBy(saved.record())) {
+                // The publisher signed again with a higher version (R1), but replicas may hold the first one.
+                log.append(completeOperation(operation, Outcome.ABANDONED));
+            }
             operation.setRecord(saved.record());
         }
-        endOperation(operation, log, Outcome.of(result));
+        log.append(completeOperation(operation, Outcome.of(result)));
     }
 
     private void endPendingOperations(Outcome outcome) {
-        pendingOperations.forEach((operation, log) -> endOperation(operation, log, outcome));
+        pendingOperations.forEach((operation, log) -> log.append(completeOperation(operation, outcome)));
         pendingOperations.clear();
     }
 
-    private void endOperation(PendingOperation operation, OperationLog log, Outcome outcome) {
+    private Operation completeOperation(PendingOperation operation, Outcome outcome) {
         long nowMicros = clockMicros.getAsLong();
-        log.append(operation.complete(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000));
+        return operation.complete(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000);
     }
 }

@@ -1,26 +1,26 @@
 package net.redwater.netdb.testbed.history;
 
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Sums one router's traffic for the current second, and adds the sums to the host's when the second is over. */
-final class TrafficLog {
-    private static final class Sum {
-        long value;
+/** One router's traffic: for each second with any, the second, a bit mask of the nonzero counters, and their values. */
+public final class TrafficLog {
+    /** Receives the nonzero sums of a log. */
+    @FunctionalInterface
+    public interface Visitor {
+        void handleTraffic(long unixSecond, TrafficCounter counter, long amount);
     }
 
-    private final HostHistory host;
+    private static final List<TrafficCounter> COUNTERS = List.of(TrafficCounter.values());
+
     private final LongSupplier clockMicros;
-    private final Map<TrafficCounter, Sum> sums = new EnumMap<>(TrafficCounter.class);
-
-    /** Pairs of the bytes sent in a second and the distance to the next second with traffic, from second 0. */
-    private final VarintLog sentBytesLog = new VarintLog();
-
+    private final VarintLog log = new VarintLog();
+    private final long[] sums = new long[COUNTERS.size()];
+    private int counterMask;
     private long currentSecond;
 
-    TrafficLog(HostHistory host, LongSupplier clockMicros) {
-        this.host = host;
+    TrafficLog(LongSupplier clockMicros) {
         this.clockMicros = clockMicros;
     }
 
@@ -28,42 +28,37 @@ final class TrafficLog {
     void updateTime() {
         long second = clockMicros.getAsLong() / 1_000_000;
         if (second != currentSecond) {
-            advanceTo(second);
+            flush();
+            currentSecond = second;
         }
     }
 
     void add(TrafficCounter counter, int amount) {
-        getSum(counter).value += amount;
+        int index = COUNTERS.indexOf(counter);
+        sums[index] += amount;
+        counterMask |= 1 << index;
     }
 
     void flush() {
-        advanceTo(currentSecond);
+        if (counterMask != 0) {
+            log.append(currentSecond).append(counterMask);
+        }
+        for (; counterMask != 0; counterMask &= counterMask - 1) {
+            log.append(sums[Integer.numberOfTrailingZeros(counterMask)]);
+        }
+        Arrays.fill(sums, 0);
     }
 
-    long getSentBytes(long fromSecond, long untilSecond) {
-        long totalBytes = 0;
-        VarintLog.Cursor cursor = sentBytesLog.createCursor();
-        for (long second = 0; cursor.hasNext(); second += cursor.read()) {
-            long byteCount = cursor.read();
-            if (second >= fromSecond && second < untilSecond) {
-                totalBytes += byteCount;
+    VarintLog getEntries() {
+        return log;
+    }
+
+    public void replay(Visitor visitor) {
+        for (VarintLog.Cursor cursor = log.createCursor(); cursor.hasNext(); ) {
+            long second = cursor.read();
+            for (long mask = cursor.read(); mask != 0; mask &= mask - 1) {
+                visitor.handleTraffic(second, COUNTERS.get(Long.numberOfTrailingZeros(mask)), cursor.read());
             }
         }
-        return totalBytes;
-    }
-
-    private void advanceTo(long second) {
-        sentBytesLog.append(getSum(TrafficCounter.TOTAL_BYTES).value).append(second - currentSecond);
-        sums.forEach((counter, sum) -> {
-            if (sum.value != 0) {
-                host.addTraffic(currentSecond, counter, sum.value);
-                sum.value = 0;
-            }
-        });
-        currentSecond = second;
-    }
-
-    private Sum getSum(TrafficCounter counter) {
-        return sums.computeIfAbsent(counter, unused -> new Sum());
     }
 }

@@ -1,6 +1,5 @@
 package net.redwater.netdb.testbed.history;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -14,16 +13,10 @@ final class VarintLog {
     private static final int MAX_CHUNK_BYTES = 4096;
 
     private final List<byte[]> chunks = new ArrayList<>();
+    private final Cursor exportCursor = new Cursor();
     private byte[] lastChunk = new byte[0];
     private int lastChunkLength;
     private long byteCount;
-
-    static VarintLog wrap(byte[] bytes) {
-        VarintLog log = new VarintLog();
-        log.chunks.add(bytes);
-        log.byteCount = bytes.length;
-        return log;
-    }
 
     VarintLog append(long value) {
         long bits = (value << 1) ^ (value >> 63);
@@ -44,10 +37,19 @@ final class VarintLog {
         byteCount++;
     }
 
-    byte[] toByteArray() {
-        ByteBuffer buffer = ByteBuffer.wrap(new byte[Math.toIntExact(byteCount)]);
-        chunks.forEach(chunk -> buffer.put(chunk, 0, Math.min(chunk.length, buffer.remaining())));
-        return buffer.array();
+    /** Returns the encoding of the values that were appended since the previous call. */
+    byte[] exportBytes() {
+        byte[] bytes = new byte[Math.toIntExact(byteCount - exportCursor.position)];
+        for (int index = 0; index < bytes.length; index++) {
+            bytes[index] = exportCursor.readByte();
+        }
+        return bytes;
+    }
+
+    void importBytes(byte[] bytes) {
+        for (byte value : bytes) {
+            appendByte(value);
+        }
     }
 
     Cursor createCursor() {

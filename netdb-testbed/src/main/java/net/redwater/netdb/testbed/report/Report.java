@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import net.redwater.netdb.testbed.plan.Plan;
 
 /** The final results of a run. */
 public final class Report {
@@ -19,6 +20,16 @@ public final class Report {
         this.run = run;
         this.results = results;
         json = JsonReport.build(run, results);
+    }
+
+    /**
+     * Creates the report of a run from the merged results of all its hosts.
+     *
+     * @param mode "sockets" or "simulator"
+     * @param crypto "real" or "stand-in"
+     */
+    public static Report create(Plan plan, PartialReport results, String mode, String crypto) {
+        return new Report(RunSummary.create(plan.getScenario(), mode, crypto), results);
     }
 
     public long getViolationCount() {

@@ -1,4 +1,4 @@
 package net.redwater.netdb.testbed.report;
 
 /** A service that Sybils or a flash crowd aim at. Times are seconds from the start of the measured part. */
-public record Target(int rank, int serviceIndex, boolean flashCrowd, double fromSeconds, double untilSeconds) {}
+public record Target(int rank, boolean flashCrowd, double fromSeconds, double untilSeconds) {}
