@@ -135,14 +135,12 @@ final class FanOut implements Cancellable {
         long nowMillis = environment.clock().getMonotonicMillis();
         boolean repliesComplete = schedule.isComplete();
         if (nowMillis >= timeoutAtMillis) {
-            deliverResult(!repliesComplete
-                    && schedule.getSentCount() == queries.length
-                    && nowMillis - timeoutAtMillis <= MAX_TIMER_LAG_MILLIS);
+            deliverResult(schedule.hasSilentTarget() && nowMillis - timeoutAtMillis <= MAX_TIMER_LAG_MILLIS);
             return;
         }
         attachments.sendDuePulls(nowMillis);
         if (repliesComplete && attachments.isIdle()) {
-            deliverResult(false);
+            deliverResult(schedule.hasSilentTarget());
             return;
         }
         long deadlineMillis = Math.min(timeoutAtMillis, attachments.getNextDeadlineMillis());

@@ -7,6 +7,7 @@ final class QuerySchedule {
     private static final int MAX_RETRANSMISSIONS = 3;
 
     private final List<Request.CompletionRule> rules;
+    private final int targetCount;
     private final int resolvedMask;
     private final int spareMask;
     private final FanOutTiming timing;
@@ -22,6 +23,7 @@ final class QuerySchedule {
     /** {@code resolvedMask} holds the targets whose endpoints are known; no other is ever queried. */
     QuerySchedule(FanOutPlan plan, int resolvedMask, FanOutTiming timing, long nowMillis) {
         this.rules = plan.rules();
+        this.targetCount = plan.targets().size();
         this.resolvedMask = resolvedMask;
         this.spareMask = plan.spareMask();
         this.timing = timing;
@@ -44,9 +46,21 @@ final class QuerySchedule {
 
     /** Returns whether no further reply is needed or possible. */
     boolean isComplete() {
-        if (repliedMask == resolvedMask) {
-            return true;
-        }
+        return repliedMask == resolvedMask || areRulesMet();
+    }
+
+    /**
+     * Returns whether the rules are unmet and a reply is missing, although every resolved target has been queried. An
+     * unresolved target has usually been removed for silence, unless this router resolves no target at all.
+     */
+    boolean hasSilentTarget() {
+        return resolvedMask != 0
+                && sentMask == resolvedMask
+                && Integer.bitCount(repliedMask) < targetCount
+                && !areRulesMet();
+    }
+
+    private boolean areRulesMet() {
         for (Request.CompletionRule rule : rules) {
             if (countMissingReplies(rule, answeredMask) > 0) {
                 return false;
@@ -82,10 +96,6 @@ final class QuerySchedule {
 
     long getNextDeadlineMillis() {
         return sentMask == resolvedMask ? retransmitAtMillis : Math.min(hedgeAtMillis, retransmitAtMillis);
-    }
-
-    int getSentCount() {
-        return Integer.bitCount(sentMask);
     }
 
     /** Returns the first spares that {@code rule} needs if no late target replies. */
