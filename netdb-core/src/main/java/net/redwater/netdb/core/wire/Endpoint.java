@@ -44,6 +44,15 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
         return addressHigh == 0 && addressLow >>> Integer.SIZE == 0xffff;
     }
 
+    /** Returns whether the address is {@code 0.0.0.0} or {@code ::}, to which no peer can send. */
+    public boolean isWildcard() {
+        return addressHigh == 0 && (addressLow == 0 || addressLow == IPV4_MAPPED_PREFIX);
+    }
+
+    public Endpoint withPort(int newPort) {
+        return new Endpoint(addressHigh, addressLow, newPort);
+    }
+
     /** Returns the /16 of an IPv4 address or the /32 of an IPv6 address: what one operator is assumed to control. */
     public long getAddressPrefix() {
         return isIpv4() ? addressLow >>> Short.SIZE : addressHigh >>> Integer.SIZE;

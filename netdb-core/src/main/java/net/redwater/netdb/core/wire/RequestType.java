@@ -14,8 +14,13 @@ public enum RequestType {
     // Membership: 16 to 31.
     MEMBERSHIP(16),
 
-// Presence: 32 to 47.
-;
+    // Presence: 32 to 47.
+    RELAY_SAMPLE(32),
+    RELAY_PING(33),
+    ADDRESS_QUERY(34),
+    DIAL_BACK_REQUEST(35),
+    DIAL_BACK_FORWARD(36),
+    DIAL_BACK(37);
 
     private static final List<RequestType> VALUES = List.of(values());
 

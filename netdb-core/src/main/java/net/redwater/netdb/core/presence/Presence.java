@@ -1,0 +1,196 @@
+package net.redwater.netdb.core.presence;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.FloodfillState;
+import net.redwater.netdb.core.membership.Membership;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.RouterRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.RelaySource;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a router's endpoint and role from its settings and tests, and keeps membership and its record in line. */
+public final class Presence implements RelaySource {
+    private static final long POLICY_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
+
+    private final PresenceContext context;
+    private final PresenceSettings settings;
+    private final Membership membership;
+    private final Publisher publisher;
+    private final FloodfillPolicy policy;
+    private final RelaySampler sampler;
+    private final ReachabilityMonitor monitor;
+    private final long createdAtMillis;
+
+    private boolean joined;
+    private @Nullable Endpoint optedInEndpoint;
+    private @Nullable Advertisement advertisement;
+
+    /** The fields of the router's record that can change. */
+    private record Advertisement(@Nullable Endpoint endpoint, boolean floodfill) {}
+
+    /** {@code recentDestinations} must see every datagram that the router sends. */
+    public Presence(
+            Environment environment,
+            NetworkParameters parameters,
+            RouterIdentity identity,
+            PresenceSettings settings,
+            Membership membership,
+            Channel directChannel,
+            RecentDestinations recentDestinations,
+            Publisher publisher) {
+        this.settings = settings;
+        this.membership = membership;
+        this.publisher = publisher;
+        context = new PresenceContext(environment, parameters, identity, membership, directChannel);
+        policy = new FloodfillPolicy(
+                settings.floodfillMode(), settings.bandwidthBytesPerSecond(), parameters.maxClockSkewMillis());
+        sampler = new RelaySampler(context);
+        monitor = new ReachabilityMonitor(context, recentDestinations, this::isDialBackNeeded, this::updateRole);
+        createdAtMillis = environment.clock().getMonotonicMillis();
+    }
+
+    /** Registers the handlers that every router needs; {@code storedRecords} is empty unless it is a floodfill. */
+    public void registerHandlers(
+            BiConsumer<RequestType, RequestHandler> registry, Supplier<Collection<SignedRecord>> storedRecords) {
+        new RelaySampleServer(context, storedRecords).registerHandlers(registry);
+        new ReachabilityServer(context).registerHandlers(registry);
+        registry.accept(RequestType.DIAL_BACK, monitor::handleDialBack);
+    }
+
+    /** Call it after membership has started. */
+    public void start() {
+        membership.addListener(this::handleMembershipChange);
+        handleMembershipChange();
+        if (settings.floodfillMode() == FloodfillMode.AUTO) {
+            schedulePolicyCheck();
+        }
+    }
+
+    @Override
+    public List<Contact> getRelays() {
+        return sampler.getRelays();
+    }
+
+    public PresenceStatus getStatus() {
+        return new PresenceStatus(
+                getReachability(),
+                advertisement != null && advertisement.endpoint() != null,
+                makeDecision().reason());
+    }
+
+    private void handleMembershipChange() {
+        if (!joined && membership.isReady()) {
+            joined = true;
+            sampler.start();
+            if (settings.requiresAddressDiscovery()) {
+                monitor.start();
+            }
+        }
+        updateRole();
+    }
+
+    /** Uptime and the clock offset change without an event. */
+    private void schedulePolicyCheck() {
+        context.scheduleWithJitter(POLICY_INTERVAL_MILLIS, () -> {
+            updateRole();
+            schedulePolicyCheck();
+        });
+    }
+
+    /** Idempotent, because opting in or out notifies membership's listeners, which call it again. */
+    private void updateRole() {
+        boolean volunteer = makeDecision().volunteer();
+        Endpoint endpoint = volunteer || getReachability() == Reachability.PUBLIC ? findEndpoint() : null;
+        if (volunteer && endpoint != null && !endpoint.equals(optedInEndpoint)) {
+            optedInEndpoint = endpoint;
+            membership.optIn(endpoint);
+        } else if (!volunteer && isOptedIn()) {
+            optedInEndpoint = null;
+            membership.optOut();
+        }
+        if (joined && (endpoint != null || monitor.isTested() || !settings.requiresAddressDiscovery())) {
+            publishIfChanged(new Advertisement(endpoint, volunteer));
+        }
+    }
+
+    private void publishIfChanged(Advertisement current) {
+        if (!current.equals(advertisement)) {
+            advertisement = current;
+            byte[] encryptionKey = context.identity().encryptionKeyPair().getPublicKey();
+            publisher.keepAlive(
+                    () -> new RouterRecord(encryptionKey, current.endpoint(), current.floodfill(), Map.of()),
+                    new PublicationListener() {});
+        }
+    }
+
+    private FloodfillPolicy.Decision makeDecision() {
+        // The full status is costly, and only the automatic mode reads the offset.
+        long clockOffsetMillis = settings.floodfillMode() == FloodfillMode.AUTO
+                ? membership.getStatus().clockOffsetMillis().orElse(0)
+                : 0;
+        return policy.makeDecision(new FloodfillPolicy.Observations(
+                getReachability(),
+                findEndpoint() != null,
+                isOptedIn(),
+                context.environment().clock().getMonotonicMillis() - createdAtMillis,
+                clockOffsetMillis));
+    }
+
+    private boolean isOptedIn() {
+        return membership.getState() != FloodfillState.NONE;
+    }
+
+    /** A listed floodfill needs no test: the others probe it, and remove it if it is unreachable. */
+    private boolean isDialBackNeeded() {
+        return settings.reachability() == Reachability.UNKNOWN && findListedEndpoint() == null;
+    }
+
+    private Reachability getReachability() {
+        if (isDialBackNeeded()) {
+            return monitor.getReachability();
+        }
+        return settings.reachability() == Reachability.UNKNOWN ? Reachability.PUBLIC : settings.reachability();
+    }
+
+    private @Nullable Endpoint findEndpoint() {
+        if (!settings.requiresAddressDiscovery()) {
+            return settings.endpoint();
+        }
+        Endpoint observed = monitor.getExternalEndpoint();
+        Endpoint listed = findListedEndpoint();
+        if (observed == null) {
+            return listed;
+        }
+        // A NAT may rewrite the source port of outgoing datagrams, although it forwards another port to this router.
+        int configuredPort = settings.endpoint().port();
+        if (settings.reachability() == Reachability.PUBLIC) {
+            return observed.withPort(configuredPort);
+        }
+        return listed == null || observed.port() == configuredPort ? observed : observed.withPort(listed.port());
+    }
+
+    private @Nullable Endpoint findListedEndpoint() {
+        RecordKey key = context.identity().key();
+        Floodfill entry = membership.getTable().findFloodfill(key.getPosition());
+        return entry != null && entry.contact().routerKey().equals(key)
+                ? entry.contact().endpoint()
+                : null;
+    }
+}

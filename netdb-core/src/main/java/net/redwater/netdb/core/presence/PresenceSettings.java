@@ -1,0 +1,16 @@
+package net.redwater.netdb.core.presence;
+
+import net.redwater.netdb.core.wire.Endpoint;
+
+/**
+ * The operator's choices that presence acts on.
+ *
+ * @param endpoint advertised as it is if {@code reachability} is public and the address is no wildcard
+ */
+public record PresenceSettings(
+        Endpoint endpoint, Reachability reachability, FloodfillMode floodfillMode, long bandwidthBytesPerSecond) {
+    /** Returns whether the external address must be learned from floodfills. */
+    boolean requiresAddressDiscovery() {
+        return reachability == Reachability.UNKNOWN || (reachability == Reachability.PUBLIC && endpoint.isWildcard());
+    }
+}

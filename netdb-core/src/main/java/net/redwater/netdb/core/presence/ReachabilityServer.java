@@ -1,0 +1,84 @@
+package net.redwater.netdb.core.presence;
+
+import java.util.function.BiConsumer;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.RequestType;
+
+/**
+ * A floodfill's part in other routers' reachability tests. It forwards an order only for the proven address of its
+ * sender, and dials only on the order of a floodfill whose address is proven, so a test cannot be aimed at a third
+ * party (R13).
+ */
+final class ReachabilityServer {
+    private static final int MAX_PENDING_REQUESTS = 16;
+
+    /** A direct request needs only the encryption key and the endpoint of its target. */
+    private static final RecordKey UNKNOWN_ROUTER_KEY = new RecordKey(0, 0, 0, 0);
+
+    private final PresenceContext context;
+    private int pendingRequestCount;
+
+    ReachabilityServer(PresenceContext context) {
+        this.context = context;
+    }
+
+    void registerHandlers(BiConsumer<RequestType, RequestHandler> registry) {
+        registry.accept(RequestType.ADDRESS_QUERY, ReachabilityServer::handleAddressQuery);
+        registry.accept(RequestType.DIAL_BACK_REQUEST, this::handleDialBackRequest);
+        registry.accept(RequestType.DIAL_BACK_FORWARD, this::handleDialBackForward);
+    }
+
+    private static void handleAddressQuery(IncomingRequest request) {
+        ByteWriter writer = new ByteWriter();
+        request.getSource().write(writer);
+        request.reply(writer.toByteArray(), null);
+    }
+
+    private void handleDialBackRequest(IncomingRequest request) {
+        request.requestUpload(upload -> {
+            DialBackOrder order = DialBackOrder.decode(upload);
+            Floodfill dialer = context.membership().getTable().findFloodfill(order.floodfillPosition());
+            if (dialer == null || !order.endpoint().equals(request.getSource())) {
+                request.refuse(new byte[0]);
+                return;
+            }
+            DialBackOrder forwardedOrder = new DialBackOrder(
+                    context.identity().key().getPosition(), order.endpoint(), order.encryptionKey(), order.nonce());
+            sendOnBehalf(request, forwardedOrder.createRequest(RequestType.DIAL_BACK_FORWARD, dialer.contact()));
+        });
+    }
+
+    private void handleDialBackForward(IncomingRequest request) {
+        request.requestUpload(upload -> {
+            DialBackOrder order = DialBackOrder.decode(upload);
+            Floodfill forwarder = context.membership().getTable().findFloodfill(order.floodfillPosition());
+            if (forwarder == null || !forwarder.contact().endpoint().equals(request.getSource())) {
+                request.refuse(new byte[0]);
+                return;
+            }
+            Contact testedRouter = new Contact(UNKNOWN_ROUTER_KEY, order.encryptionKey(), order.endpoint());
+            byte[] payload = RequestType.DIAL_BACK
+                    .createWriter()
+                    .writeLong(order.nonce())
+                    .toByteArray();
+            sendOnBehalf(
+                    request, Request.createSingle(testedRouter, payload, PresenceContext.ROUND_TRIP_TIMEOUT_MILLIS));
+        });
+    }
+
+    private void sendOnBehalf(IncomingRequest incomingRequest, Request outgoingRequest) {
+        if (pendingRequestCount == MAX_PENDING_REQUESTS) {
+            incomingRequest.refuse(new byte[0]);
+            return;
+        }
+        pendingRequestCount++;
+        context.channel().send(outgoingRequest, response -> pendingRequestCount--);
+        incomingRequest.reply(new byte[0], null);
+    }
+}

@@ -1,0 +1,145 @@
+package net.redwater.netdb.core.presence;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relays that a floodfill hands out: those among its stored router records that answered a ping. Records cost
+ * nothing to create, so a claimed endpoint alone earns no share of other routers' tunnels. The pool is maintained when
+ * it is read, and needs no timer.
+ */
+final class RelayPool {
+    private static final int MAX_SIZE = 256;
+    private static final long COUNT_INTERVAL_MILLIS = 1000;
+    private static final long MAX_AGE_MILLIS = Duration.ofMinutes(5).toMillis();
+
+    /** The lifetime of a pool for which most pings failed, as they do during a partition. */
+    private static final long DEGRADED_MAX_AGE_MILLIS = 30_000;
+
+    /** A record is republished with an eleventh of its lifetime left; the pool must not hold the old one for longer. */
+    private static final int MIN_REBUILDS_PER_RECORD_LIFETIME = 12;
+
+    private static final double SIGNIFICANT_GROWTH_FACTOR = 1.1;
+
+    private final PresenceContext context;
+    private final Supplier<Collection<SignedRecord>> storedRecords;
+
+    /** Whether a record's endpoint has ever answered. One that has not is pinged only once per version (R13). */
+    private final Map<VersionStamp, Boolean> answeredByStamp = new HashMap<>();
+
+    private List<RelayRecord> relays = List.of();
+    private int recordCount;
+    private int recordCountAtRebuild;
+    private long countAtMillis = Long.MIN_VALUE;
+    private long expiresAtMillis = Long.MIN_VALUE;
+    private int pendingRequestCount;
+
+    RelayPool(PresenceContext context, Supplier<Collection<SignedRecord>> storedRecords) {
+        this.context = context;
+        this.storedRecords = storedRecords;
+    }
+
+    /**
+     * Returns the pool, or null while it represents less than half of the stored router records. When a network starts,
+     * serving its first few records would make them the sticky first hops of all routers.
+     */
+    @Nullable
+    List<RelayRecord> findRelays() {
+        long nowMillis = context.environment().clock().getMonotonicMillis();
+        if (nowMillis >= countAtMillis && pendingRequestCount == 0) {
+            countAtMillis = nowMillis + COUNT_INTERVAL_MILLIS;
+            rebuildIfDue(nowMillis);
+        }
+        return recordCountAtRebuild == 0 || recordCount > 2 * recordCountAtRebuild ? null : relays;
+    }
+
+    private void rebuildIfDue(long nowMillis) {
+        long wallTimeMillis = context.environment().clock().getWallTimeMillis();
+        // Around a rotation, one record is stored under two routing keys.
+        Map<VersionStamp, SignedRecord> records = new LinkedHashMap<>();
+        for (SignedRecord record : storedRecords.get()) {
+            if (record.getHeader().type() == RecordType.ROUTER
+                    && !record.getHeader().isExpired(wallTimeMillis)) {
+                records.put(record.getStamp(), record);
+            }
+        }
+        boolean stable = !records.isEmpty() && records.size() <= recordCount * SIGNIFICANT_GROWTH_FACTOR;
+        recordCount = records.size();
+        if (stable
+                && (nowMillis >= expiresAtMillis || recordCount > recordCountAtRebuild * SIGNIFICANT_GROWTH_FACTOR)) {
+            answeredByStamp.keySet().retainAll(records.keySet());
+            pingCandidates(selectCandidates(records.values()));
+        }
+    }
+
+    private List<RelayRecord> selectCandidates(Collection<SignedRecord> records) {
+        List<RelayRecord> candidates = records.stream()
+                .map(RelayRecord::parse)
+                .filter(Objects::nonNull)
+                .toList();
+        Set<RecordKey> selectedKeys = new HashSet<>();
+        return RandomSelection.selectElements(
+                context.environment().random(),
+                candidates,
+                MAX_SIZE,
+                relay -> answeredByStamp.getOrDefault(relay.signedRecord().getStamp(), true)
+                        && selectedKeys.add(relay.contact().routerKey()));
+    }
+
+    private void pingCandidates(List<RelayRecord> candidates) {
+        Set<Contact> responders = new HashSet<>();
+        List<Contact> contacts = candidates.stream().map(RelayRecord::contact).toList();
+        byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
+        for (int offset = 0; offset < contacts.size(); offset += Request.MAX_TARGETS) {
+            pendingRequestCount++;
+            List<Contact> batch = contacts.subList(offset, Math.min(contacts.size(), offset + Request.MAX_TARGETS));
+            context.queryAll(batch, payload, response -> {
+                response.replies().forEach(reply -> responders.add(reply.floodfill()));
+                if (--pendingRequestCount == 0) {
+                    replaceRelays(candidates, responders);
+                }
+            });
+        }
+        if (candidates.isEmpty()) {
+            replaceRelays(candidates, responders);
+        }
+    }
+
+    private void replaceRelays(List<RelayRecord> candidates, Set<Contact> responders) {
+        List<RelayRecord> verifiedRelays = new ArrayList<>();
+        Set<Long> prefixes = new HashSet<>();
+        for (RelayRecord relay : candidates) {
+            boolean answered = responders.contains(relay.contact());
+            answeredByStamp.merge(relay.signedRecord().getStamp(), answered, Boolean::logicalOr);
+            // Only a verified address occupies its prefix (R14).
+            if (answered
+                    && (!context.parameters().addressPrefixRules()
+                            || prefixes.add(relay.contact().endpoint().getAddressPrefix()))) {
+                verifiedRelays.add(relay);
+            }
+        }
+        relays = verifiedRelays;
+        recordCountAtRebuild = recordCount;
+        long maxAgeMillis = 2 * responders.size() > candidates.size() ? MAX_AGE_MILLIS : DEGRADED_MAX_AGE_MILLIS;
+        expiresAtMillis = context.environment().clock().getMonotonicMillis()
+                + Math.min(
+                        maxAgeMillis, context.parameters().routerLifetimeMillis() / MIN_REBUILDS_PER_RECORD_LIFETIME);
+    }
+}

@@ -1,0 +1,31 @@
+package net.redwater.netdb.core.presence;
+
+import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.RouterRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** A router record that advertises an endpoint, with the contact that it describes. */
+record RelayRecord(SignedRecord signedRecord, Contact contact) {
+    /** Larger records are not sampled, so that their owners cannot inflate samples. */
+    static final int MAX_BYTES = 380;
+
+    /** Returns null if {@code record} is not the record of a relay. Does not check its signature. */
+    static @Nullable RelayRecord parse(SignedRecord record) {
+        if (record.getHeader().type() != RecordType.ROUTER || record.getBytes().length > MAX_BYTES) {
+            return null;
+        }
+        RouterRecord body;
+        try {
+            body = RouterRecord.decode(record.getBody());
+        } catch (MalformedMessageException exception) {
+            // Floodfills store any signed body, withdrawals included.
+            return null;
+        }
+        return body.endpoint() == null
+                ? null
+                : new RelayRecord(record, new Contact(record.getKey(), body.encryptionKey(), body.endpoint()));
+    }
+}

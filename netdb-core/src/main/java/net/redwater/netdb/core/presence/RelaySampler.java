@@ -1,0 +1,146 @@
+package net.redwater.netdb.core.presence;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordValidator;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.tunnel.RelaySource;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+/**
+ * Keeps this router's sample of relays. Each of many random floodfills contributes a few signed records, so no one
+ * source picks the relays. The schedule depends only on time and on the floodfill table, never on lookups (R12).
+ */
+final class RelaySampler implements RelaySource {
+    static final int SAMPLE_SIZE = 36;
+    static final int SOURCE_COUNT = 12;
+
+    private static final int SPARE_SOURCE_COUNT = 4;
+
+    /** A smaller sample is completed with floodfills from the table, all of which relay. */
+    private static final int MIN_SAMPLE_SIZE = 12;
+
+    private static final int TIMEOUT_MILLIS = 2000;
+    private static final long MIN_RETRY_DELAY_MILLIS = 500;
+    private static final long MAX_RETRY_DELAY_MILLIS = 5000;
+    private static final long MIN_REFRESH_DELAY_MILLIS = 10_000;
+    private static final long MAX_REFRESH_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
+
+    private final PresenceContext context;
+    private final RecordValidator validator;
+    private List<Contact> relays = List.of();
+    private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    private long earlyRefreshDelayMillis = MIN_REFRESH_DELAY_MILLIS;
+
+    RelaySampler(PresenceContext context) {
+        this.context = context;
+        validator = new RecordValidator(
+                context.environment().crypto(), context.environment().clock(), context.parameters());
+    }
+
+    /** Call it once, when the floodfill table is first ready. */
+    void start() {
+        requestSample();
+    }
+
+    @Override
+    public List<Contact> getRelays() {
+        return relays;
+    }
+
+    private void requestSample() {
+        List<Contact> sources = context.selectFloodfills(SOURCE_COUNT + SPARE_SOURCE_COUNT, unused -> true);
+        if (sources.isEmpty()) {
+            scheduleRetry();
+            return;
+        }
+        // A small table also keeps a quarter of its floodfills as spares.
+        int sourceCount = sources.size() - sources.size() * SPARE_SOURCE_COUNT / (SOURCE_COUNT + SPARE_SOURCE_COUNT);
+        int recordsPerSource = Math.min(RelaySampleServer.MAX_RECORD_COUNT, SAMPLE_SIZE / sourceCount);
+        byte[] payload = RelaySampleServer.encodeQuery(recordsPerSource);
+        List<Request.Target> targets = IntStream.range(0, sources.size())
+                .mapToObj(index -> new Request.Target(sources.get(index), payload, index >= sourceCount))
+                .toList();
+        Request.CompletionRule rule = new Request.CompletionRule((1 << sources.size()) - 1, sourceCount);
+        context.channel()
+                .send(
+                        new Request(targets, List.of(rule), sourceCount, null, false, TIMEOUT_MILLIS),
+                        response -> handleSample(response, sourceCount, recordsPerSource));
+    }
+
+    private void handleSample(Response response, int sourceCount, int recordsPerSource) {
+        List<byte[]> attachments = response.replies().stream()
+                .map(Response.Reply::attachment)
+                .filter(Objects::nonNull)
+                .toList();
+        if (2 * attachments.size() < sourceCount) {
+            scheduleRetry();
+            return;
+        }
+        Map<RecordKey, Contact> sample = new LinkedHashMap<>();
+        attachments.forEach(attachment -> addRelays(attachment, recordsPerSource, sample));
+        sample.remove(context.identity().key());
+        context.selectFloodfills(
+                        MIN_SAMPLE_SIZE - sample.size(), floodfill -> !sample.containsKey(floodfill.routerKey()))
+                .forEach(floodfill -> sample.put(floodfill.routerKey(), floodfill));
+        relays = List.copyOf(sample.values());
+        retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+        scheduleRefresh();
+    }
+
+    /** Adds one source's records up to its share {@code maxCount}, or up to the first that is not authentic. */
+    private void addRelays(byte[] attachment, int maxCount, Map<RecordKey, Contact> sample) {
+        long wallTimeMillis = context.environment().clock().getWallTimeMillis();
+        ByteReader reader = new ByteReader(attachment);
+        try {
+            for (int count = 0; count < maxCount && reader.getRemaining() > 0; count++) {
+                SignedRecord record = validator.validateAuthentic(reader.readSizedBytes());
+                RelayRecord relay = RelayRecord.parse(record);
+                if (relay != null && !record.getHeader().isExpired(wallTimeMillis)) {
+                    sample.putIfAbsent(record.getKey(), relay.contact());
+                }
+            }
+        } catch (InvalidRecordException | MalformedMessageException exception) {
+            context.environment()
+                    .metrics()
+                    .getCounter("relay_samples_invalid", "Relay samples with a malformed or invalid record.")
+                    .increment();
+        }
+    }
+
+    /** Refreshes a small sample early, because the routers of a new network may still be starting. */
+    private void scheduleRefresh() {
+        long delayMillis = MAX_REFRESH_DELAY_MILLIS;
+        if (relays.size() < SAMPLE_SIZE / 2) {
+            delayMillis = earlyRefreshDelayMillis;
+            earlyRefreshDelayMillis = Math.min(MAX_REFRESH_DELAY_MILLIS, 2 * delayMillis);
+        }
+        context.scheduleWithJitter(delayMillis, this::requestSample);
+    }
+
+    private void scheduleRetry() {
+        context.scheduleWithJitter(retryDelayMillis, this::pollOneSource);
+        retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, retryDelayMillis * 9 / 8);
+    }
+
+    /** Waits with single queries, because all routers of a new network retry at the same time. */
+    private void pollOneSource() {
+        context.queryAll(context.selectFloodfills(1, unused -> true), RelaySampleServer.encodeQuery(0), response -> {
+            if (response.replies().stream().anyMatch(RelaySampleServer::isServed)) {
+                requestSample();
+            } else {
+                scheduleRetry();
+            }
+        });
+    }
+}
