@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the number of tunnels that a {@link PoolKind} specifies, and replaces them when they fail or expire. */
 final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
-    /** A replaced tunnel stays open for the responses that are still in flight. */
+    /** A replaced tunnel stays open for responses in flight, since even a failed one may only be slow. */
     private static final long DRAIN_MILLIS = 2L * Request.MAX_TIMEOUT_MILLIS;
 
     /** An on-demand pool outlasts its demand by this time, in which probes and builds in flight yield their evidence. */
@@ -108,8 +108,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public void handleDegradation(OriginTunnel tunnel) {
         if (tunnel.getHealth() == TunnelHealth.FAILED) {
-            ranking.removeTunnel(tunnel);
-            tunnel.close();
+            retireTunnel(tunnel);
             maintainTunnels();
         } else {
             // Failures are correlated, so the other tunnels are probed before requests fail over to them.
@@ -169,9 +168,13 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                     .filter(this::isDueForReplacement)
                     .findFirst()
                     .orElse(newTunnel);
-            ranking.removeTunnel(surplus);
-            context.environment().scheduler().schedule(DRAIN_MILLIS, surplus::close);
+            retireTunnel(surplus);
         }
+    }
+
+    private void retireTunnel(OriginTunnel tunnel) {
+        ranking.removeTunnel(tunnel);
+        context.environment().scheduler().schedule(DRAIN_MILLIS, tunnel::close);
     }
 
     private void releaseTunnels() {

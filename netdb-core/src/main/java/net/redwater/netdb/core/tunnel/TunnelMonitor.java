@@ -33,6 +33,8 @@ final class TunnelMonitor {
     private long lastProbeMillis;
     private long lastAnswerMillis;
     private long idleMillis;
+    private boolean deadlineExtended;
+    private long deadlineMillis;
 
     /** The tunnel that is monitored. */
     interface Listener {
@@ -69,7 +71,7 @@ final class TunnelMonitor {
     void expectAnswer() {
         if (!awaitingAnswer) {
             awaitingAnswer = true;
-            timer.setDeadline(getNowMillis()
+            setDeadline(getNowMillis()
                     + roundTrip.getUpperBoundMillis()
                     + TunnelLimits.RECEIPT_DELAY_MILLIS
                     + ANSWER_MARGIN_MILLIS);
@@ -81,7 +83,7 @@ final class TunnelMonitor {
         health = TunnelHealth.RESPONSIVE;
         awaitingAnswer = false;
         lastAnswerMillis = getNowMillis();
-        timer.setDeadline(lastAnswerMillis + idleMillis);
+        setDeadline(lastAnswerMillis + idleMillis);
     }
 
     void recordProbeEcho() {
@@ -105,13 +107,18 @@ final class TunnelMonitor {
     }
 
     private void handleTimeout() {
-        if (health == TunnelHealth.SUSPECT || isIdleTimeoutExceeded()) {
+        long timerLagMillis = getNowMillis() - deadlineMillis;
+        if (awaitingAnswer && !deadlineExtended && timerLagMillis > ANSWER_MARGIN_MILLIS && !isIdleTimeoutExceeded()) {
+            // This router was paused or saturated, so the answer may be waiting in its own receive queue.
+            setDeadline(getNowMillis() + Math.min(timerLagMillis, FAILURE_MARGIN_MILLIS));
+            deadlineExtended = true;
+        } else if (health == TunnelHealth.SUSPECT || isIdleTimeoutExceeded()) {
             health = TunnelHealth.FAILED;
             listener.handleDegradation();
         } else if (awaitingAnswer) {
             health = TunnelHealth.SUSPECT;
             sendProbe(true);
-            timer.setDeadline(getNowMillis() + roundTrip.getUpperBoundMillis() * 3 / 2 + FAILURE_MARGIN_MILLIS);
+            setDeadline(getNowMillis() + roundTrip.getUpperBoundMillis() * 3 / 2 + FAILURE_MARGIN_MILLIS);
             listener.handleDegradation();
         } else {
             drawIdleInterval();
@@ -124,6 +131,12 @@ final class TunnelMonitor {
         lastProbeMillis = getNowMillis();
         listener.sendProbe(fullSize);
         expectAnswer();
+    }
+
+    private void setDeadline(long newDeadlineMillis) {
+        deadlineMillis = newDeadlineMillis;
+        deadlineExtended = false;
+        timer.setDeadline(newDeadlineMillis);
     }
 
     private void drawIdleInterval() {

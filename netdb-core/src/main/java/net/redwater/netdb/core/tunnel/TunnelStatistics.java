@@ -46,6 +46,7 @@ final class TunnelStatistics {
 
     /** Returns the age at which a build is late. It grows with queueing delay, so a saturated host races less. */
     long getRaceDelayMillis() {
-        return Math.min(MAX_RACE_DELAY_MILLIS, 2 * buildTime.getMeanMillis() + RACE_MARGIN_MILLIS);
+        long slowBuildMillis = Math.max(2 * buildTime.getMeanMillis(), buildTime.getUpperBoundMillis());
+        return Math.min(MAX_RACE_DELAY_MILLIS, slowBuildMillis + RACE_MARGIN_MILLIS);
     }
 }

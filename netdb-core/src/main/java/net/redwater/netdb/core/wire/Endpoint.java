@@ -6,7 +6,7 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 
 /** A UDP address. The two longs hold an IPv6 address; IPv4 addresses are IPv4-mapped. */
-public record Endpoint(long addressHigh, long addressLow, int port) {
+public record Endpoint(long addressHigh, long addressLow, int port) implements Comparable<Endpoint> {
     private static final long IPV4_MAPPED_PREFIX = 0xffffL << Integer.SIZE;
 
     public Endpoint {
@@ -65,6 +65,13 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
         } catch (UnknownHostException exception) {
             throw new AssertionError("an address has 4 or 16 bytes", exception);
         }
+    }
+
+    @Override
+    public int compareTo(Endpoint other) {
+        int order = Long.compareUnsigned(addressHigh, other.addressHigh);
+        order = order != 0 ? order : Long.compareUnsigned(addressLow, other.addressLow);
+        return order != 0 ? order : Integer.compare(port, other.port);
     }
 
     /** Returns {@code HOST:PORT}, with an IPv6 host in brackets. */

@@ -16,6 +16,7 @@ final class RetransmissionQueue {
     private final RoundTripEstimator roundTrip;
     private final DeadlineTimer timer;
     private final Deque<Entry> entries = new ArrayDeque<>(1);
+    private boolean previousSampleAmbiguous;
 
     private static final class Entry {
         final int sequence;
@@ -52,10 +53,7 @@ final class RetransmissionQueue {
         for (Iterator<Entry> iterator = entries.iterator(); iterator.hasNext(); ) {
             Entry entry = iterator.next();
             if (entry.sequence == acknowledgment.sequence()) {
-                // A retransmitted cell is timed from its first transmission. After a real loss that overestimates,
-                // but discarding the sample would hide a queueing delay that makes every cell time out.
-                int delayMillis = Math.min(acknowledgment.delayMillis(), Link.MAX_ACK_DELAY_MILLIS);
-                roundTrip.addSample(Math.max(0, nowMillis - entry.firstSentMillis - delayMillis));
+                sampleRoundTrip(entry, nowMillis - Math.min(acknowledgment.delayMillis(), Link.MAX_ACK_DELAY_MILLIS));
             }
             if (acknowledgment.coversSequence(entry.sequence)) {
                 iterator.remove();
@@ -69,6 +67,18 @@ final class RetransmissionQueue {
         budget.releaseBuffers(entries.size());
         entries.clear();
         timer.cancel();
+    }
+
+    /**
+     * The sample of a retransmitted cell is ambiguous. A single one usually means a loss, and is discarded. Consecutive
+     * ones mean that queueing delay exceeds the timeout, which must then grow: they count from the first transmission.
+     */
+    private void sampleRoundTrip(Entry entry, long acknowledgedMillis) {
+        boolean ambiguous = entry.transmissionCount > 1;
+        if (!ambiguous || previousSampleAmbiguous) {
+            roundTrip.addSample(Math.max(0, acknowledgedMillis - entry.firstSentMillis));
+        }
+        previousSampleAmbiguous = ambiguous;
     }
 
     private void retransmitOverdueEntries() {

@@ -1,0 +1,125 @@
+package net.redwater.netdb.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.wire.DatagramType;
+import org.junit.jupiter.api.Test;
+
+class TunnelDeliveryTest {
+    private final TunnelTestNetwork fixture = new TunnelTestNetwork(20);
+    private final List<Response> responses = new ArrayList<>();
+
+    @Test
+    void floodfillSeesOnlyTheLastRelay() {
+        Tunnel tunnel = buildTunnel();
+
+        Response response = fixture.awaitResponse(tunnel, fixture.createRequest());
+
+        assertThat(response.replies().get(0).payload()).containsExactly(1);
+        assertThat(fixture.servedRequests)
+                .extracting(IncomingRequest::getSource)
+                .containsExactly(fixture.getRelay(tunnel, 2).contact.endpoint());
+    }
+
+    @Test
+    void buildTakesOneRoundTrip() {
+        assertThat(buildTunnel().getRoundTripMillis()).isEqualTo(60);
+    }
+
+    @Test
+    void largestUploadAndAttachmentSurviveReordering() {
+        Tunnel tunnel = buildTunnel();
+        RandomGenerator random = new SplittableRandom(3);
+        fixture.network.setDelayFunction(datagram -> random.nextInt(1, 20));
+        fixture.handler = request -> request.requestUpload(upload -> request.reply(new byte[1], upload));
+        byte[] blob = new byte[Request.MAX_BLOB_BYTES];
+        random.nextBytes(blob);
+
+        Response response = fixture.awaitResponse(
+                tunnel, new Request(fixture.createRequest().targets(), List.of(), 1, blob, true, 3000));
+
+        assertThat(response.replies().get(0).attachment()).isEqualTo(blob);
+    }
+
+    @Test
+    void lossOnAnyLinkCostsOneLinkTimeout() {
+        fixture.network.setDelayMillis(50);
+        Tunnel tunnel = buildTunnel();
+        long losslessMillis = measureRequestMillis(tunnel);
+        for (int linkIndex = 0; linkIndex < 6; linkIndex++) {
+            int[] cellsUntilLoss = {linkIndex};
+            fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL || cellsUntilLoss[0]-- != 0);
+
+            assertThat(measureRequestMillis(tunnel) - losslessMillis).isBetween(100L, 200L);
+        }
+        assertThat(fixture.servedRequests).hasSize(7);
+    }
+
+    @Test
+    void buildsAndRequestsSurviveLossOnSlowLinks() {
+        fixture.network.setDelayMillis(200);
+        fixture.network.setLossProbability(0.02);
+        for (int poolIndex = 0; poolIndex < 10; poolIndex++) {
+            for (Tunnel tunnel : fixture.createClientPool().getTunnels()) {
+                assertThat(measureRequestMillis(tunnel)).isLessThan(4_000);
+            }
+        }
+        assertThat(fixture.origin.host.getCounterValue("tunnel_builds_completed"))
+                .isEqualTo(fixture.getStartedBuildCount());
+        assertThat(fixture.origin.host.getCounterValue("tunnel_failures")).isZero();
+    }
+
+    @Test
+    void busyTunnelSendsNoAcknowledgmentDatagrams() {
+        fixture.network.setDelayMillis(0);
+        Tunnel tunnel = buildTunnel();
+        fixture.network.getCapturedDatagrams().clear();
+
+        sendRequests(tunnel, 100, 25);
+
+        assertThat(fixture.getDatagrams(DatagramType.CELL)).hasSize(600);
+        assertThat(fixture.getDatagrams(DatagramType.LINK_ACK)).isEmpty();
+    }
+
+    @Test
+    void suddenQueueingDelayCausesNoRetransmissionStorm() {
+        fixture.network.setDelayMillis(0);
+        Tunnel tunnel = buildTunnel();
+        fixture.network.setDelayMillis(150);
+
+        sendRequests(tunnel, 1000, 2);
+        fixture.scheduler.advanceTime(3_000);
+
+        assertThat(fixture.servedRequests).hasSize(1000);
+        assertThat(fixture.origin.host.getCounterValue("tunnel_retransmissions"))
+                .isLessThan(125);
+        // The 1.2 s without an answer fail the busy tunnel, but it still delivers its responses.
+        assertThat(fixture.origin.host.getCounterValue("tunnel_failures")).isEqualTo(1);
+        assertThat(responses).hasSize(1000);
+    }
+
+    private Tunnel buildTunnel() {
+        return fixture.createClientPool().getTunnels().get(0);
+    }
+
+    private void sendRequests(Tunnel tunnel, int requestCount, long intervalMillis) {
+        for (int index = 0; index < requestCount; index++) {
+            tunnel.send(fixture.createRequest(), responses::add);
+            fixture.scheduler.advanceTime(intervalMillis);
+        }
+    }
+
+    private long measureRequestMillis(Tunnel tunnel) {
+        long startMillis = fixture.scheduler.getMonotonicMillis();
+        assertThat(fixture.awaitResponse(tunnel, fixture.createRequest()).replies())
+                .hasSize(1);
+        return fixture.scheduler.getMonotonicMillis() - startMillis;
+    }
+}

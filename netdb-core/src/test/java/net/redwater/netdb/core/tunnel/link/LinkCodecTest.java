@@ -1,0 +1,53 @@
+package net.redwater.netdb.core.tunnel.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.junit.jupiter.api.Test;
+
+class LinkCodecTest {
+    private static final CryptoSuite CRYPTO = new StandardCryptoSuite();
+    private static final LinkId ID = new LinkId(Endpoint.ofIpv4(0x0a000001, 7000), -5);
+
+    private final LinkCodec sender = new LinkCodec(CRYPTO, ID, new byte[32], true);
+    private final LinkCodec receiver = new LinkCodec(CRYPTO, ID, new byte[32], false);
+
+    @Property(tries = 200, seed = "1")
+    void cellRoundTripsButCannotBeReflected(
+            @ForAll long acknowledgmentBits,
+            @ForAll @IntRange(max = Link.MAX_SEQUENCE) int sequence,
+            @ForAll byte[] content) {
+        byte[] body = Arrays.copyOf(content, CellSizes.roundUpBodyBytes(content.length));
+        LinkPacket packet =
+                new LinkPacket(DatagramType.CELL, Acknowledgment.decode(acknowledgmentBits), sequence, body);
+
+        byte[] datagram = sender.encode(packet);
+
+        assertThat(receiver.decode(DatagramType.CELL, datagram))
+                .usingRecursiveComparison()
+                .isEqualTo(packet);
+        assertThatThrownBy(() -> sender.decode(DatagramType.CELL, datagram))
+                .isInstanceOf(MalformedMessageException.class);
+    }
+
+    @Property(tries = 200, seed = "1")
+    void arbitraryBytesAreMalformed(@ForAll DatagramType type, @ForAll byte[] datagram) {
+        assertThatThrownBy(() -> receiver.decode(type, datagram)).isInstanceOf(MalformedMessageException.class);
+    }
+
+    @Test
+    void authenticCellOfAnotherSizeIsMalformed() {
+        byte[] datagram = sender.encode(new LinkPacket(DatagramType.CELL, Acknowledgment.decode(0), 1, new byte[100]));
+
+        assertThatThrownBy(() -> receiver.decode(DatagramType.CELL, datagram)).hasMessageContaining("100 bytes");
+    }
+}
