@@ -34,6 +34,10 @@ public final class DirectoryClient {
         return context.membership().isReady() && !context.tunnels().getTunnels().isEmpty();
     }
 
+    public boolean isClosed() {
+        return operations.isClosed();
+    }
+
     /** Releases the tunnels once the lookups in progress have ended. */
     public void close() {
         operations.close();

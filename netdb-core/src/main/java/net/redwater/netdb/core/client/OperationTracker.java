@@ -32,6 +32,10 @@ final class OperationTracker {
         });
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     void close() {
         if (!closed) {
             closed = true;

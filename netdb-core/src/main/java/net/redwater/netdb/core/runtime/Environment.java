@@ -12,6 +12,10 @@ public record Environment(
         Transport transport,
         Storage storage,
         Metrics metrics) {
+    public Environment withTransport(Transport newTransport) {
+        return new Environment(clock, scheduler, random, crypto, newTransport, storage, metrics);
+    }
+
     public byte[] generateRandomBytes(int byteCount) {
         byte[] bytes = new byte[byteCount];
         random.nextBytes(bytes);

@@ -1,0 +1,220 @@
+package net.redwater.netdb.core.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.core.client.ClientFactory;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.membership.Membership;
+import net.redwater.netdb.core.membership.MembershipStatus;
+import net.redwater.netdb.core.presence.Presence;
+import net.redwater.netdb.core.presence.PresenceSettings;
+import net.redwater.netdb.core.presence.PresenceStatus;
+import net.redwater.netdb.core.presence.RecentDestinations;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.PoolKind;
+import net.redwater.netdb.core.tunnel.TunnelManager;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.tunnel.TunnelStatus;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One router's protocol logic. The host delivers datagrams to {@link #handleDatagram} and runs the timers and storage
+ * callbacks of the {@link Environment}, all on one thread. It stops a router by ceasing to do so: everything that must
+ * survive is already durable, so a clean stop and a crash are the same.
+ */
+public final class RouterNode {
+    private final Environment environment;
+    private final NetworkDefinition network;
+    private final RecordKey routerKey;
+    private final Interceptors interceptors;
+    private final Exchange exchange;
+    private final Membership membership;
+    private final FloodfillServer floodfillServer;
+    private final ClientFactory clientFactory;
+    private final Presence presence;
+    private final TunnelManager tunnelManager;
+    private final Counter malformedDatagramCounter;
+    private final List<DirectoryClient> clients = new ArrayList<>();
+
+    public RouterNode(
+            Environment hostEnvironment,
+            NetworkDefinition network,
+            RouterIdentity identity,
+            NodeOptions options,
+            Interceptors interceptors) {
+        NetworkParameters parameters = network.parameters();
+        RecentDestinations destinations = new RecentDestinations(hostEnvironment, parameters, options.reachability());
+        environment = hostEnvironment.withTransport(destinations);
+        this.network = network;
+        this.interceptors = interceptors;
+        routerKey = identity.key();
+        exchange = new Exchange(environment, parameters, identity, this::findFloodfillEndpoint);
+        Channel directChannel = exchange.getDirectChannel();
+        membership = new Membership(environment, network, identity, directChannel, options.membershipCache());
+        floodfillServer = new FloodfillServer(
+                environment, network, routerKey, membership, directChannel, options.maxRecordCount());
+        clientFactory = new ClientFactory(environment, network, identity, membership);
+        presence = new Presence(
+                environment,
+                parameters,
+                identity,
+                new PresenceSettings(
+                        options.endpoint(),
+                        options.reachability(),
+                        options.floodfillMode(),
+                        options.bandwidthBytesPerSecond()),
+                membership,
+                directChannel,
+                destinations,
+                clientFactory.createDirectPublisher(directChannel, interceptors::observeOwnPublish));
+        tunnelManager = new TunnelManager(
+                environment, parameters, identity, presence, exchange, membership, membership::checkConnectivity);
+        malformedDatagramCounter = environment
+                .metrics()
+                .getCounter("malformed_datagrams", "Datagrams dropped because they did not parse.");
+
+        registerHandler(RequestType.MEMBERSHIP, membership);
+        FloodfillServer.REQUEST_TYPES.forEach(type -> registerHandler(type, floodfillServer));
+        presence.registerHandlers(
+                this::registerHandler, () -> getStoredRecords().values());
+    }
+
+    public void start() {
+        tunnelManager.start();
+        membership.start();
+        floodfillServer.start();
+        presence.start();
+    }
+
+    public void handleDatagram(Endpoint source, byte[] datagram) {
+        try {
+            DatagramType type = DatagramType.of(datagram);
+            if (type.isTunnelTraffic()) {
+                tunnelManager.handleDatagram(source, type, datagram);
+            } else {
+                exchange.handleDatagram(source, type, datagram);
+            }
+        } catch (MalformedMessageException exception) {
+            malformedDatagramCounter.increment();
+        }
+    }
+
+    /** Creates a client identity. The same {@code identityName} resumes the same memory of versions after a restart. */
+    public DirectoryClient createClient(String identityName) {
+        DirectoryClient client = clientFactory.createClient(identityName, createPool(PoolKind.CLIENT));
+        clients.removeIf(DirectoryClient::isClosed);
+        clients.add(client);
+        return client;
+    }
+
+    public Publisher createPublisher(ServiceIdentity service) {
+        return clientFactory.createPublisher(service, createPool(PoolKind.SERVICE));
+    }
+
+    /** Returns the current replicas of {@code key} in the local table. Sends nothing. */
+    public ReplicaGroups getReplicas(RecordKey key) {
+        return membership
+                .getTable()
+                .getReplicas(network.getRoutingKeyAt(
+                        environment.crypto(), key, environment.clock().getWallTimeMillis()));
+    }
+
+    public Membership getMembership() {
+        return membership;
+    }
+
+    /** Returns a live view of the records that this router holds durably as a floodfill. */
+    public Map<RoutingKey, SignedRecord> getStoredRecords() {
+        return floodfillServer.getRecords();
+    }
+
+    public NodeStatus getStatus() {
+        MembershipStatus membershipStatus = membership.getStatus();
+        PresenceStatus presenceStatus = presence.getStatus();
+        TunnelStatus tunnelStatus = tunnelManager.getStatus();
+        long clockOffsetMillis = membershipStatus.clockOffsetMillis().orElse(0);
+        NodeStatus.Role role = switch (membershipStatus.state()) {
+            case ESTABLISHED -> NodeStatus.Role.FLOODFILL;
+            case CANDIDATE -> NodeStatus.Role.CANDIDATE;
+            case NONE -> presenceStatus.relay() ? NodeStatus.Role.RELAY : NodeStatus.Role.CLIENT;
+        };
+        return new NodeStatus(
+                routerKey,
+                findProblems(clockOffsetMillis),
+                role,
+                presenceStatus.roleReason(),
+                membershipStatus.probationLeftMillis(),
+                presenceStatus.reachability(),
+                clockOffsetMillis,
+                membership.getTable(),
+                membershipStatus.candidatePositions(),
+                presence.getRelays().size(),
+                tunnelStatus.readyTunnelCount(),
+                tunnelStatus.relayedTunnelCount(),
+                getStoredRecords().size());
+    }
+
+    private List<String> findProblems(long clockOffsetMillis) {
+        List<String> problems = new ArrayList<>();
+        if (!membership.isReady()) {
+            problems.add("No current floodfill table: too few seeds or floodfills have answered.");
+        }
+        if (membership.isIsolated()) {
+            problems.add("Most floodfills are unreachable, so this router assumes that it is cut off.");
+        }
+        if (floodfillServer.isCatchingUp()) {
+            problems.add("This floodfill is catching up with the other replicas.");
+        }
+        clients.removeIf(DirectoryClient::isClosed);
+        if (!clients.isEmpty() && clients.stream().noneMatch(DirectoryClient::isReady)) {
+            problems.add("No tunnel is ready; " + presence.getRelays().size() + " relays are known.");
+        }
+        // Two clocks may differ by the maximum skew, so each may be off by half of it.
+        if (Math.abs(clockOffsetMillis) > network.parameters().maxClockSkewMillis() / 2) {
+            problems.add("The clock is " + Math.abs(clockOffsetMillis) / 1000 + " s "
+                    + (clockOffsetMillis > 0 ? "ahead of" : "behind") + " the network's; correct the system time.");
+        }
+        return problems;
+    }
+
+    private void registerHandler(RequestType type, RequestHandler handler) {
+        exchange.register(type, interceptors.interceptHandler(type, handler));
+    }
+
+    private TunnelPool createPool(PoolKind kind) {
+        return interceptors.interceptPool(tunnelManager.createPool(kind), exchange.getDirectChannel());
+    }
+
+    /** A last relay forwards to the floodfills of every table that the tunnel's origin may be using, and to no one else. */
+    private @Nullable Endpoint findFloodfillEndpoint(long position) {
+        List<FloodfillTable> tables = membership.getWriteTables();
+        for (int index = tables.size() - 1; index >= 0; index--) {
+            Floodfill floodfill = tables.get(index).findFloodfill(position);
+            if (floodfill != null) {
+                return floodfill.contact().endpoint();
+            }
+        }
+        return null;
+    }
+}
