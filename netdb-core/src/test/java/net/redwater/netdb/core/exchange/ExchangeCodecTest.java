@@ -1,0 +1,108 @@
+package net.redwater.netdb.core.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+class ExchangeCodecTest {
+    private static final List<Consumer<byte[]>> DECODERS = List.of(
+            FanOutPlan::decode,
+            FanOutResult::decode,
+            QueryPlaintext::decode,
+            QueryDatagram::decode,
+            ReplyDatagram::decode,
+            FragmentRequest::decode,
+            BlobFragment::decode);
+
+    @Property(seed = "1", tries = 20)
+    void requestRoundTrips(
+            @ForAll @Size(32) byte[] key,
+            @ForAll @Size(min = 16, max = 200) byte[] ciphertext,
+            @ForAll long position,
+            @ForAll int mask,
+            @ForAll @IntRange(max = 32) int count,
+            @ForAll boolean hasUpload,
+            @ForAll boolean uploadToAll) {
+        FanOutPlan plan = new FanOutPlan(
+                key,
+                List.of(new FanOutPlan.SealedTarget(position, ciphertext), new FanOutPlan.SealedTarget(~position, key)),
+                mask,
+                List.of(new Request.CompletionRule(~mask, count)),
+                count,
+                hasUpload ? ciphertext : null,
+                uploadToAll,
+                Request.MAX_TIMEOUT_MILLIS - count);
+        assertRoundTrip(plan, plan.encode(), FanOutPlan::decode);
+    }
+
+    @Property(seed = "2", tries = 20)
+    void responseRoundTrips(
+            @ForAll @Size(min = 16, max = 200) byte[] ciphertext,
+            @ForAll long nonce,
+            @ForAll @IntRange(max = 30) int index,
+            @ForAll boolean timedOut) {
+        FanOutResult result = new FanOutResult(
+                List.of(
+                        new FanOutResult.SealedReply(index + 1, nonce, ciphertext, ciphertext),
+                        new FanOutResult.SealedReply(index, ~nonce, ciphertext, null)),
+                timedOut);
+        assertRoundTrip(result, result.encode(), FanOutResult::decode);
+    }
+
+    @Property(seed = "3", tries = 20)
+    void datagramsRoundTrip(
+            @ForAll int queryId,
+            @ForAll long token,
+            @ForAll @Size(32) byte[] bytes,
+            @ForAll @IntRange(max = 2) int variant) {
+        QueryDatagram query = new QueryDatagram(queryId, bytes, bytes);
+        ReplyDatagram reply = new ReplyDatagram(queryId, variant == 1, variant == 2, token, bytes);
+        FragmentRequest pull = new FragmentRequest(queryId, token, variant);
+        BlobFragment upload = new BlobFragment(queryId, token, variant, 3, bytes);
+        BlobFragment attachment = new BlobFragment(queryId, 0, variant, 3, bytes);
+        QueryPlaintext plaintext = new QueryPlaintext(
+                ExchangeNetwork.PAYLOAD, variant == 0 ? null : new UploadCipher(Arrays.copyOf(bytes, 16)));
+
+        assertRoundTrip(query, query.encode(), QueryDatagram::decode);
+        assertRoundTrip(reply, reply.encode(), ReplyDatagram::decode);
+        assertRoundTrip(pull, pull.encode(DatagramType.PULL), FragmentRequest::decode);
+        assertRoundTrip(upload, upload.encode(DatagramType.UPLOAD), BlobFragment::decode);
+        assertRoundTrip(attachment, attachment.encode(DatagramType.ATTACHMENT), BlobFragment::decode);
+        assertRoundTrip(plaintext, plaintext.encode(), QueryPlaintext::decode);
+    }
+
+    @Property(seed = "4")
+    void arbitraryBytesAreDecodedOrMalformed(@ForAll byte[] bytes) {
+        DECODERS.forEach(decoder -> assertDecodedOrMalformed(decoder, bytes));
+    }
+
+    /** Also corrupts each byte and truncates at each length, which reaches fields that arbitrary bytes do not. */
+    private static <T> void assertRoundTrip(T message, byte[] bytes, Function<byte[], T> decoder) {
+        assertThat(decoder.apply(bytes)).usingRecursiveComparison().isEqualTo(message);
+        Consumer<byte[]> checkedDecoder =
+                input -> assertThat(decoder.apply(input)).isNotNull();
+        for (int index = 0; index < bytes.length; index++) {
+            byte[] corrupted = bytes.clone();
+            corrupted[index] = (byte) ~bytes[index];
+            assertDecodedOrMalformed(checkedDecoder, corrupted);
+            assertDecodedOrMalformed(checkedDecoder, Arrays.copyOf(bytes, index));
+        }
+    }
+
+    private static void assertDecodedOrMalformed(Consumer<byte[]> decoder, byte[] bytes) {
+        Throwable failure = catchThrowable(() -> decoder.accept(bytes));
+        if (failure != null) {
+            assertThat(failure).isInstanceOf(MalformedMessageException.class);
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package net.redwater.netdb.core.exchange;
+
+import static net.redwater.netdb.core.exchange.ExchangeNetwork.PAYLOAD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.testing.Datagram;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Authentication, the bounds of R13, and the limits of a last relay. */
+class ExchangeGuardTest {
+    private final ExchangeNetwork network = new ExchangeNetwork(8);
+    private final Contact floodfill = network.floodfills.get(0).getContact();
+    private final Endpoint thirdParty = network.links.addHost().getEndpoint();
+    private final byte[] blob = network.generateBytes(Request.MAX_BLOB_BYTES);
+    private final Request singleRequest = Request.createSingle(floodfill, PAYLOAD, 3000);
+
+    @BeforeEach
+    void offerBlob() {
+        network.setHandler(8, request -> request.reply(PAYLOAD, blob));
+    }
+
+    @Test
+    void relayQueriesOnlyFloodfillsAndReportsOtherTargetsAsSilent() {
+        Contact unlisted = network.addPeer().getContact();
+        List<Request.Target> targets =
+                List.of(new Request.Target(unlisted, PAYLOAD, false), new Request.Target(floodfill, PAYLOAD, false));
+
+        Response response = network.sendRelayed(new Request(targets, List.of(), 0, null, false, 3000));
+
+        assertThat(network.countBytesTo(unlisted.endpoint())).isZero();
+        assertThat(response.replies()).extracting(Response.Reply::floodfill).containsExactly(floodfill);
+        assertThat(response.timedOut()).isTrue();
+    }
+
+    @Test
+    void relayIgnoresTheEndpointThatTheOriginNames() {
+        Contact redirected = new Contact(floodfill.routerKey(), floodfill.encryptionKey(), thirdParty);
+
+        assertThat(network.sendRelayed(Request.createSingle(redirected, PAYLOAD, 3000))
+                        .replies())
+                .hasSize(1);
+        assertThat(network.countBytesTo(thirdParty)).isZero();
+    }
+
+    @Test
+    void relayAtItsLimitRespondsWithoutReportingSilenceAndRecovers() {
+        network.links.setFilter(datagram -> false);
+        byte[] encodedRequest = network.origin.exchange().seal(singleRequest).encode();
+        for (int count = 0; count < Exchange.MAX_RELAYED_REQUESTS; count++) {
+            network.relay.exchange().relay(encodedRequest, response -> {});
+        }
+
+        assertThat(network.sendRelayed(singleRequest)).isEqualTo(new Response(List.of(), false));
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(Exchange.MAX_RELAYED_REQUESTS);
+
+        network.scheduler.advanceTime(Request.MAX_TIMEOUT_MILLIS);
+        network.links.setFilter(datagram -> true);
+        assertThat(network.sendRelayed(singleRequest).replies()).hasSize(1);
+    }
+
+    @Test
+    void responseOmitsAttachmentsBeyondItsSizeLimit() {
+        SealedRequest request =
+                network.origin.exchange().seal(new Request(network.createTargets(8), List.of(), 8, null, false, 3000));
+
+        byte[] response = network.relayRequest(request.encode());
+
+        assertThat(network.findDatagrams(DatagramType.PULL)).hasSize(Exchange.MAX_RELAYED_ATTACHMENTS);
+        assertThat(response).hasSizeLessThanOrEqualTo(SealedRequest.MAX_RESPONSE_BYTES);
+        assertThat(request.openResponse(response).replies())
+                .hasSize(8)
+                .filteredOn(reply -> reply.attachment() != null)
+                .hasSize(2);
+    }
+
+    @Test
+    void unvalidatedSourceReceivesAtMostThreeTimesTheQuery() {
+        byte[] smallestPayload = RequestType.LOOKUP.createWriter().toByteArray();
+        FanOutPlan plan = network.origin
+                .exchange()
+                .seal(new Request(
+                        List.of(new Request.Target(floodfill, smallestPayload, false)), List.of(), 1, blob, true, 3000))
+                .getPlan();
+        QueryDatagram query =
+                new QueryDatagram(1, plan.ephemeralKey(), plan.targets().get(0).ciphertext());
+        network.setHandler(1, request -> {
+            request.requestUpload(upload -> {});
+            assertThatThrownBy(() -> request.reply(new byte[query.getMaxReplyPayloadBytes() + 1], null))
+                    .isInstanceOf(IllegalArgumentException.class);
+            request.reply(new byte[query.getMaxReplyPayloadBytes()], blob);
+        });
+
+        sendToFloodfill(thirdParty, query.encode());
+        sendToFloodfill(thirdParty, new QueryDatagram(1, plan.ephemeralKey(), new byte[0]).encode());
+        sendToFloodfill(thirdParty, new FragmentRequest(1, 0, 0xff).encode(DatagramType.PULL));
+        network.scheduler.advanceTime(10_000);
+
+        assertThat(network.countBytesTo(thirdParty)).isEqualTo(3 * query.encode().length);
+    }
+
+    @Test
+    void replayedPullIsServedOnlyToItsSourceAndABoundedNumberOfTimes() {
+        network.sendDirect(singleRequest);
+        byte[] pull = network.findDatagrams(DatagramType.PULL).get(0).bytes();
+        int fragmentCount = network.findDatagrams(DatagramType.ATTACHMENT).size();
+
+        for (int count = 0; count < 10; count++) {
+            sendToFloodfill(thirdParty, pull);
+            sendToFloodfill(network.origin.getEndpoint(), pull);
+        }
+
+        assertThat(network.countBytesTo(thirdParty)).isZero();
+        assertThat(network.findDatagrams(DatagramType.ATTACHMENT))
+                .hasSize(FragmentRequest.MAX_COUNT_PER_BLOB * fragmentCount);
+    }
+
+    @Test
+    void uploadWithoutTheAddressTokenIsIgnored() {
+        network.setHandler(8, request -> request.requestUpload(upload -> request.reply(PAYLOAD, null)));
+        network.links.setFilter(datagram -> {
+            if (datagram.getType() == DatagramType.UPLOAD) {
+                datagram.bytes()[1 + Integer.BYTES] ^= 1;
+            }
+            return true;
+        });
+
+        assertThat(network.sendDirect(network.createStore(PAYLOAD, true)).replies())
+                .isEmpty();
+        assertThat(network.findDatagrams(DatagramType.UPLOAD)).hasSize(8 * FragmentRequest.MAX_COUNT_PER_BLOB);
+    }
+
+    @Test
+    void replayedQueryGetsTheCachedReplyOrAFreshNonce() {
+        network.sendDirect(singleRequest);
+        byte[] query = network.findDatagrams(DatagramType.QUERY).get(0).bytes();
+
+        sendToFloodfill(network.origin.getEndpoint(), query);
+        network.scheduler.advanceTime(Request.MAX_TIMEOUT_MILLIS);
+        sendToFloodfill(network.origin.getEndpoint(), query);
+
+        List<byte[]> replies = network.findDatagrams(DatagramType.REPLY).stream()
+                .map(Datagram::bytes)
+                .toList();
+        assertThat(replies.get(1)).isEqualTo(replies.get(0));
+        assertThat(ReplyDatagram.decode(replies.get(2)).nonce())
+                .isNotEqualTo(ReplyDatagram.decode(replies.get(0)).nonce());
+    }
+
+    @Test
+    void replyFromAnotherSourceIsIgnored() {
+        network.links.setFilter(datagram -> {
+            boolean fromFloodfill = datagram.source().equals(floodfill.endpoint());
+            if (fromFloodfill) {
+                network.links.sendDatagram(thirdParty, datagram.destination(), datagram.bytes());
+            }
+            return !fromFloodfill;
+        });
+
+        assertThat(network.sendDirect(singleRequest)).isEqualTo(new Response(List.of(), true));
+    }
+
+    @Test
+    void originRejectsRepliesThatARelayRepeatsReassignsOrReplays() {
+        SealedRequest request = network.origin.exchange().seal(network.createLookup());
+        network.setHandler(8, incoming -> incoming.reply(PAYLOAD, new byte[10]));
+        byte[] response = network.relayRequest(request.encode());
+        FanOutResult.SealedReply reply = FanOutResult.decode(response).replies().get(0);
+        FanOutResult.SealedReply reassigned = new FanOutResult.SealedReply(7, reply.nonce(), reply.ciphertext(), null);
+        FanOutResult.SealedReply swapped =
+                new FanOutResult.SealedReply(reply.targetIndex(), reply.nonce() | 1, reply.attachment(), null);
+
+        assertThatThrownBy(() -> request.openResponse(new FanOutResult(List.of(reply, reply), false).encode()))
+                .hasMessage("target index 0 is repeated");
+        assertThat(request.openResult(new FanOutResult(List.of(reassigned, swapped), false))
+                        .replies())
+                .isEmpty();
+        assertThat(network.origin
+                        .exchange()
+                        .seal(network.createLookup())
+                        .openResponse(response)
+                        .replies())
+                .isEmpty();
+    }
+
+    @Test
+    void targetWithALowOrderKeyIsSilent() {
+        Contact lowOrder = new Contact(floodfill.routerKey(), new byte[CryptoSuite.KEY_BYTES], floodfill.endpoint());
+
+        assertThat(network.sendRelayed(Request.createSingle(lowOrder, PAYLOAD, 100)))
+                .isEqualTo(new Response(List.of(), true));
+        assertThat(network.malformedCount).isPositive();
+    }
+
+    @Test
+    void responderEvictsItsOldestQueryAtTheMemoryLimit() {
+        network.sendDirect(singleRequest);
+        QueryDatagram query = QueryDatagram.decode(
+                network.findDatagrams(DatagramType.QUERY).get(0).bytes());
+        byte[] pull = network.findDatagrams(DatagramType.PULL).get(0).bytes();
+        network.links.getCapturedDatagrams().clear();
+
+        for (int queryId = 0; queryId < ServedQueryTable.MAX_BYTES / blob.length; queryId++) {
+            network.links.sendDatagram(
+                    thirdParty,
+                    floodfill.endpoint(),
+                    new QueryDatagram(queryId, query.ephemeralKey(), query.ciphertext()).encode());
+        }
+        sendToFloodfill(network.origin.getEndpoint(), pull);
+
+        assertThat(network.findDatagrams(DatagramType.ATTACHMENT)).isEmpty();
+    }
+
+    private void sendToFloodfill(Endpoint source, byte[] datagram) {
+        network.links.sendDatagram(source, floodfill.endpoint(), datagram);
+        network.scheduler.advanceTime(20);
+    }
+}

@@ -1,0 +1,228 @@
+package net.redwater.netdb.core.exchange;
+
+import static net.redwater.netdb.core.exchange.ExchangeNetwork.PAYLOAD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import net.redwater.netdb.core.testing.Datagram;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Completion, hedging, retransmission and blob transfer. All times are virtual. */
+class FanOutTest {
+    private final ExchangeNetwork network = new ExchangeNetwork(8);
+    private final byte[] record = network.generateBytes(700);
+
+    @BeforeEach
+    void offerRecord() {
+        network.setHandler(8, request -> request.reply(request.getPayload(), record));
+    }
+
+    @Test
+    void transfersTheAttachmentOnceWithinTheRoundTripOfTheQuorum() {
+        Endpoint fastest = network.floodfills.get(3).getEndpoint();
+        network.links.setDelayFunction(datagram ->
+                datagram.source().equals(fastest) || datagram.destination().equals(fastest) ? 10 : 50);
+
+        Response response = network.sendRelayed(network.createLookup());
+
+        assertThat(response.timedOut()).isFalse();
+        assertThat(response.replies())
+                .hasSize(5)
+                .allSatisfy(reply -> assertThat(reply.payload()).isEqualTo(PAYLOAD));
+        assertThat(response.replies().get(0).floodfill().endpoint()).isEqualTo(fastest);
+        assertThat(getAttachments(response)).containsExactly(record);
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(7);
+        assertThat(network.findDatagrams(DatagramType.ATTACHMENT)).hasSize(1);
+        assertThat(network.scheduler.getMonotonicMillis()).isEqualTo(100);
+    }
+
+    @Test
+    void queriesASpareAtOnceWhenRefusalsLeaveTooFewTargets() {
+        network.setHandler(3, request -> request.refuse(PAYLOAD));
+
+        assertThat(network.sendRelayed(network.createLookup()).replies()).hasSize(8);
+        assertThat(network.scheduler.getMonotonicMillis()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 100, 400})
+    void adaptsTheHedgeDelayToTheRoundTrip(int roundTripMillis) {
+        network.links.setDelayMillis(roundTripMillis / 2);
+        for (int count = 0; count < 20; count++) {
+            network.sendRelayed(network.createLookup());
+        }
+        network.links.getCapturedDatagrams().clear();
+        network.setHandler(3, request -> {});
+
+        assertThat(network.sendRelayed(network.createLookup()).replies()).hasSize(5);
+
+        List<Datagram> queries = network.findDatagrams(DatagramType.QUERY);
+        assertThat(queries.get(7).sentAtMillis() - queries.get(0).sentAtMillis())
+                .isBetween((long) roundTripMillis, roundTripMillis + 5L);
+    }
+
+    @Test
+    void timesOutWithPartialRepliesAfterQueryingEveryTarget() {
+        network.setHandler(4, request -> {});
+
+        Response response = network.sendDirect(network.createLookup());
+
+        assertThat(response.timedOut()).isTrue();
+        assertThat(response.replies()).hasSize(4);
+        assertThat(getAttachments(response)).containsExactly(record);
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(8 + 4 * 3);
+    }
+
+    @Test
+    void pullsFromTheNextOfferWhenAnAttachmentIsLate() {
+        Endpoint withholding = network.floodfills.get(0).getEndpoint();
+        network.links.setFilter(datagram -> datagram.getType() != DatagramType.ATTACHMENT
+                || !datagram.source().equals(withholding));
+
+        assertThat(getAttachments(network.sendRelayed(network.createLookup()))).containsExactly(record);
+    }
+
+    @Test
+    void respondsBeforeTheTimeoutWhenTheOnlyOfferIsNeverDelivered() {
+        network.setHandler(8, request -> request.reply(PAYLOAD, null));
+        network.setHandler(1, request -> request.reply(PAYLOAD, record));
+        network.links.setFilter(datagram -> datagram.getType() != DatagramType.ATTACHMENT);
+
+        Response response = network.sendRelayed(network.createLookup());
+
+        assertThat(response.timedOut()).isFalse();
+        assertThat(getAttachments(response)).isEmpty();
+        assertThat(network.scheduler.getMonotonicMillis()).isLessThan(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 1202, 1203, 4096, Request.MAX_BLOB_BYTES})
+    void transfersBlobsInBothDirections(int byteCount) {
+        byte[] blob = network.generateBytes(byteCount);
+
+        assertThat(getAttachments(echoBlob(blob))).containsExactly(blob);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"QUERY", "REPLY", "PULL", "ATTACHMENT", "UPLOAD_REQUEST", "UPLOAD"})
+    void recoversFromALostDatagramAndResendsOnlyMissingFragments(DatagramType lostType) {
+        byte[] blob = network.generateBytes(4096);
+        network.links.setFilter(datagram -> datagram.getType() != lostType
+                || network.findDatagrams(lostType).size() > 1);
+
+        assertThat(getAttachments(echoBlob(blob))).containsExactly(blob);
+        for (DatagramType type : List.of(DatagramType.UPLOAD, DatagramType.ATTACHMENT)) {
+            assertThat(network.findDatagrams(type)).hasSize(type == lostType ? 5 : 4);
+        }
+    }
+
+    @Test
+    void toleratesDuplicatedAndReorderedDatagrams() {
+        byte[] blob = network.generateBytes(4096);
+        SplittableRandom random = new SplittableRandom(2);
+        Set<String> duplicated = new HashSet<>();
+        network.links.setDelayFunction(datagram -> random.nextInt(1, 40));
+        network.links.setFilter(datagram -> {
+            if (duplicated.add(HexFormat.of().formatHex(datagram.bytes()))) {
+                network.links.sendDatagram(datagram.source(), datagram.destination(), datagram.bytes());
+            }
+            return true;
+        });
+
+        assertThat(getAttachments(echoBlob(blob))).containsExactly(blob);
+        network.scheduler.advanceTime(5000);
+        assertThat(network.floodfills.get(0).host().getCounterValue("queries_received"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void uploadsOneCopyIfAllTargetsReplyWithinARound() {
+        network.setHandler(8, request -> {
+            request.requestUpload(upload -> {});
+            network.scheduler.schedule(300, () -> request.reply(PAYLOAD, null));
+        });
+
+        assertThat(network.sendRelayed(network.createStore(record, false)).replies())
+                .hasSize(8);
+        assertThat(network.findDatagrams(DatagramType.UPLOAD)).hasSize(1);
+    }
+
+    @Test
+    void doublesTheUploadedCopiesWhileTargetsWait() {
+        network.setHandler(8, request -> request.requestUpload(upload -> request.reply(PAYLOAD, null)));
+
+        network.sendRelayed(network.createStore(record, false));
+
+        assertThat(network.findDatagrams(DatagramType.UPLOAD))
+                .extracting(Datagram::sentAtMillis)
+                .containsExactly(20L, 520L, 1020L, 1020L, 1520L, 1520L, 1520L, 1520L);
+    }
+
+    @Test
+    void uploadsToAllTargetsAtOnceIfRequested() {
+        network.setHandler(8, request -> request.requestUpload(upload -> request.reply(PAYLOAD, null)));
+
+        assertThat(network.sendDirect(network.createStore(record, true)).replies())
+                .hasSize(8);
+        assertThat(network.scheduler.getMonotonicMillis()).isEqualTo(40);
+    }
+
+    @Test
+    void supportsTheMaximumTargetCount() {
+        ExchangeNetwork largeNetwork = new ExchangeNetwork(Request.MAX_TARGETS);
+        largeNetwork.setHandler(Request.MAX_TARGETS, request -> request.reply(PAYLOAD, null));
+        Request.CompletionRule allTargets = new Request.CompletionRule(-1, Request.MAX_TARGETS);
+
+        Response response = largeNetwork.sendRelayed(
+                new Request(largeNetwork.createTargets(30), List.of(allTargets), 0, null, false, 1000));
+
+        assertThat(response.replies()).hasSize(Request.MAX_TARGETS);
+    }
+
+    @Test
+    void cancelledRequestNeitherRetransmitsNorCallsBack() {
+        List<Response> responses = new ArrayList<>();
+
+        network.origin
+                .exchange()
+                .getDirectChannel()
+                .send(network.createLookup(), responses::add)
+                .cancel();
+        network.scheduler.advanceTime(20);
+
+        assertThat(responses).isEmpty();
+        assertThat(network.scheduler.getPendingTaskCount()).isZero();
+    }
+
+    @Test
+    void rejectsAnOversizedUploadByName() {
+        assertThatThrownBy(() -> network.createStore(new byte[7000], false))
+                .hasMessage("upload length is 7000, expected 0 to 6144");
+    }
+
+    private Response echoBlob(byte[] blob) {
+        network.setHandler(1, request -> request.requestUpload(upload -> request.reply(PAYLOAD, upload)));
+        return network.sendRelayed(
+                new Request(network.createTargets(1).subList(0, 1), List.of(), 1, blob, false, 3000));
+    }
+
+    private static List<byte[]> getAttachments(Response response) {
+        return response.replies().stream()
+                .map(Response.Reply::attachment)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}
