@@ -1,0 +1,97 @@
+package net.redwater.netdb.router.runtime;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.util.UncheckedBooleanSupplier;
+import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import net.redwater.netdb.core.wire.Endpoint;
+
+/** Opens and configures Netty's UDP channels. */
+final class DatagramChannels {
+    /** Above the protocol's limit, so that a datagram which the kernel truncated is recognized as oversized. */
+    private static final int RECEIVE_SLOT_BYTES = 1280;
+
+    private static final int RECEIVE_BATCH_SIZE = 16;
+    private static final int MAX_BATCHES_PER_READ = 16;
+
+    /** Absorbs a garbage collection pause. It is only a limit, which Linux caps at {@code net.core.rmem_max}. */
+    private static final int SOCKET_RECEIVE_BUFFER_BYTES = 4 << 20;
+
+    private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+    private DatagramChannels() {}
+
+    static DatagramChannel bind(EventLoop eventLoop, boolean useEpoll, Endpoint endpoint) throws IOException {
+        InetSocketAddress address = endpoint.toSocketAddress();
+        SocketProtocolFamily family =
+                address.getAddress() instanceof Inet6Address ? SocketProtocolFamily.INET6 : SocketProtocolFamily.INET;
+        DatagramChannel channel = useEpoll ? createEpollChannel(family) : createNioChannel(family);
+        channel.config()
+                .setAllocator(PooledByteBufAllocator.DEFAULT)
+                .setReceiveBufferSize(SOCKET_RECEIVE_BUFFER_BYTES)
+                .setWriteBufferWaterMark(SEND_QUEUE_BYTES);
+
+        // On the loop itself both steps complete inline, so nothing is awaited.
+        ChannelFuture result = eventLoop.register(channel).awaitUninterruptibly();
+        if (result.isSuccess()) {
+            result = channel.bind(address)
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                    .awaitUninterruptibly();
+        }
+        if (!result.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on UDP " + endpoint + ": " + result.cause().getMessage(), result.cause());
+        }
+        return channel;
+    }
+
+    private static DatagramChannel createEpollChannel(SocketProtocolFamily family) {
+        EpollDatagramChannel channel = new EpollDatagramChannel(family);
+        channel.config().setMaxDatagramPayloadSize(RECEIVE_SLOT_BYTES).setRecvByteBufAllocator(new BatchAllocator());
+        return channel;
+    }
+
+    private static DatagramChannel createNioChannel(SocketProtocolFamily family) {
+        NioDatagramChannel channel = new NioDatagramChannel(family);
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new FixedRecvByteBufAllocator(RECEIVE_SLOT_BYTES).maxMessagesPerRead(RECEIVE_BATCH_SIZE));
+        return channel;
+    }
+
+    /**
+     * Repeats recvmmsg only after a full batch. A quiet socket then costs one system call per wake-up, and a busy one
+     * is not limited to one batch per pass over all of the loop's sockets.
+     */
+    private static final class BatchAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+        BatchAllocator() {
+            super(MAX_BATCHES_PER_READ * RECEIVE_BATCH_SIZE);
+        }
+
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public int guess() {
+                    return RECEIVE_BATCH_SIZE * RECEIVE_SLOT_BYTES;
+                }
+
+                @Override
+                public boolean continueReading(UncheckedBooleanSupplier unused) {
+                    return super.continueReading(() -> lastBytesRead() == guess());
+                }
+            };
+        }
+    }
+}
