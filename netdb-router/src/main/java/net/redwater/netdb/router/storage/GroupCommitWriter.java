@@ -1,0 +1,140 @@
+package net.redwater.netdb.router.storage;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies writes in order on its own thread. All that queue up during one commit share the next transaction, so a
+ * slow disk raises latency but hardly lowers throughput.
+ */
+final class GroupCommitWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupCommitWriter.class);
+
+    private final Path file;
+    private final Connection connection;
+    private final int maxQueuedBytes;
+    private final CompletableFuture<Void> termination;
+
+    // Guarded by this.
+    private List<Write> queue = new ArrayList<>();
+    private int queuedBytes;
+    private boolean closed;
+
+    /** Only changes of this state are logged, since a full disk fails every commit. */
+    private boolean failing;
+
+    GroupCommitWriter(Path file, Connection connection, int maxQueuedBytes) {
+        this.file = file;
+        this.connection = connection;
+        this.maxQueuedBytes = maxQueuedBytes;
+        this.termination = CompletableFuture.runAsync(
+                this::commitUntilClosed, task -> new Thread(task, "netdb-storage-" + file.getFileName()).start());
+    }
+
+    /** Queues {@code write}, or fails it at once if the queue is full or closed. Never waits for the disk. */
+    void submit(Write write) {
+        if (!offer(write)) {
+            write.completionHandler().accept(false);
+        }
+    }
+
+    /** Refuses further writes and waits until the queued ones are complete. */
+    void close() {
+        synchronized (this) {
+            closed = true;
+            notifyAll();
+        }
+        termination.join();
+    }
+
+    private synchronized boolean offer(Write write) {
+        if (closed || queuedBytes >= maxQueuedBytes) {
+            return false;
+        }
+        queue.add(write);
+        queuedBytes += write.estimateBytes();
+        notifyAll();
+        return true;
+    }
+
+    /** Returns an empty batch only when the writer is closed and drained. */
+    private synchronized List<Write> takeBatch() {
+        while (queue.isEmpty() && !closed) {
+            try {
+                wait();
+            } catch (InterruptedException e) {
+                closed = true;
+            }
+        }
+        List<Write> batch = queue;
+        queue = new ArrayList<>();
+        queuedBytes = 0;
+        return batch;
+    }
+
+    private void commitUntilClosed() {
+        for (List<Write> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+            boolean durable = tryCommit(batch);
+            batch.forEach(write -> write.completionHandler().accept(durable));
+        }
+    }
+
+    private boolean tryCommit(List<Write> batch) {
+        try {
+            commitBatch(batch);
+            if (failing) {
+                LOG.info("Writes to {} succeed again", file);
+            }
+            failing = false;
+        } catch (SQLException e) {
+            if (!failing) {
+                LOG.error("Cannot write to {}: {}", file, e.getMessage());
+            }
+            failing = true;
+        }
+        return !failing;
+    }
+
+    /** Uses explicit statements: after a full disk SQLite rolls back by itself, which JDBC's commit state misses. */
+    private void commitBatch(List<Write> batch) throws SQLException {
+        try (Statement transaction = connection.createStatement()) {
+            try {
+                transaction.execute("BEGIN IMMEDIATE");
+                executeWrites(batch);
+                transaction.execute("COMMIT");
+            } catch (SQLException e) {
+                try {
+                    transaction.execute("ROLLBACK");
+                } catch (SQLException alreadyRolledBack) {
+                    e.addSuppressed(alreadyRolledBack);
+                }
+                throw e;
+            }
+        }
+    }
+
+    /** Statements are prepared per batch, because the driver invalidates one that has failed. */
+    private void executeWrites(List<Write> batch) throws SQLException {
+        int index = 0;
+        while (index < batch.size()) {
+            String sql = batch.get(index).sql();
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                for (; index < batch.size() && batch.get(index).sql().equals(sql); index++) {
+                    List<Object> parameters = batch.get(index).parameters();
+                    for (int parameterIndex = 0; parameterIndex < parameters.size(); parameterIndex++) {
+                        statement.setObject(parameterIndex + 1, parameters.get(parameterIndex));
+                    }
+                    statement.executeUpdate();
+                }
+            }
+        }
+    }
+}

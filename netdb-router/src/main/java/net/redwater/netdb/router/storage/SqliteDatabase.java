@@ -1,0 +1,135 @@
+package net.redwater.netdb.router.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import net.redwater.netdb.core.runtime.Storage;
+
+/** One SQLite file that holds the tables of any number of routers, each in its own namespace. Thread-safe. */
+public final class SqliteDatabase implements AutoCloseable {
+    private static final int DEFAULT_MAX_QUEUED_BYTES = 64 << 20;
+
+    private static final String SELECT =
+            "SELECT key, value FROM entries WHERE namespace = ? AND table_name = ? ORDER BY key";
+    private static final String UPSERT =
+            "INSERT INTO entries VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = excluded.value";
+    private static final String DELETE = "DELETE FROM entries WHERE namespace = ? AND table_name = ? AND key = ?";
+    private static final String COPY =
+            "INSERT INTO entries SELECT ?, table_name, key, value FROM entries WHERE namespace = ?";
+
+    private final Path file;
+    private final Connection writeConnection;
+    private final GroupCommitWriter writer;
+
+    /** Separate from the writer's, so that a starting router never waits for an fsync. Guarded by this. */
+    private final Connection readConnection;
+
+    private SqliteDatabase(Path file, int maxQueuedBytes) throws SQLException {
+        this.file = file;
+        this.writeConnection = SqliteSchema.openConnection(file);
+        try {
+            this.readConnection = SqliteSchema.openConnection(file);
+        } catch (SQLException e) {
+            writeConnection.close();
+            throw e;
+        }
+        this.writer = new GroupCommitWriter(file, writeConnection, maxQueuedBytes);
+    }
+
+    /** Opens or creates {@code file} with a write queue that suits a host of many routers. */
+    public static SqliteDatabase open(Path file) throws IOException {
+        return open(file, DEFAULT_MAX_QUEUED_BYTES);
+    }
+
+    /**
+     * Opens or creates {@code file}.
+     *
+     * @param maxQueuedBytes writes fail while this much is waiting for the disk
+     * @throws IOException if the file is not a database, or has a schema version that this release does not know
+     */
+    public static SqliteDatabase open(Path file, int maxQueuedBytes) throws IOException {
+        try {
+            return new SqliteDatabase(file, maxQueuedBytes);
+        } catch (SQLException e) {
+            throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns one router's storage. {@code callbackExecutor} must run tasks in order on that router's thread. */
+    public Storage createStorage(long namespace, Executor callbackExecutor) {
+        return new NamespaceStorage(namespace, callbackExecutor);
+    }
+
+    /** Copies a namespace, as it is after all writes submitted so far, to an unused one. */
+    public CompletableFuture<Void> copyNamespace(long sourceNamespace, long targetNamespace) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        writer.submit(new Write(COPY, List.of(targetNamespace, sourceNamespace), result::complete));
+        return result.thenAccept(durable -> {
+            if (!durable) {
+                throw new IllegalStateException(
+                        "cannot copy namespace " + sourceNamespace + " to " + targetNamespace + " in " + file);
+            }
+        });
+    }
+
+    /** Commits the queued writes and closes the file. */
+    @Override
+    public synchronized void close() {
+        try (writeConnection;
+                readConnection) {
+            writer.close();
+        } catch (SQLException e) {
+            throw new UncheckedIOException(new IOException("cannot close " + file + ": " + e.getMessage(), e));
+        }
+    }
+
+    private synchronized void loadTable(long namespace, Storage.Table table, BiConsumer<byte[], byte[]> entryConsumer) {
+        try (PreparedStatement statement = readConnection.prepareStatement(SELECT)) {
+            statement.setLong(1, namespace);
+            statement.setString(2, table.name());
+            try (ResultSet rows = statement.executeQuery()) {
+                while (rows.next()) {
+                    entryConsumer.accept(rows.getBytes(1), rows.getBytes(2));
+                }
+            }
+        } catch (SQLException e) {
+            throw new UncheckedIOException(new IOException("cannot read " + file + ": " + e.getMessage(), e));
+        }
+    }
+
+    private final class NamespaceStorage implements Storage {
+        private final long namespace;
+        private final Executor callbackExecutor;
+
+        NamespaceStorage(long namespace, Executor callbackExecutor) {
+            this.namespace = namespace;
+            this.callbackExecutor = callbackExecutor;
+        }
+
+        @Override
+        public void load(Table table, BiConsumer<byte[], byte[]> entryConsumer) {
+            loadTable(namespace, table, entryConsumer);
+        }
+
+        @Override
+        public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
+            writer.submit(new Write(
+                    UPSERT,
+                    List.of(namespace, table.name(), key, value),
+                    durable -> callbackExecutor.execute(() -> callback.handleCompletion(durable))));
+        }
+
+        @Override
+        public void delete(Table table, byte[] key) {
+            writer.submit(new Write(DELETE, List.of(namespace, table.name(), key), durable -> {}));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package net.redwater.netdb.router.storage;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.sqlite.SQLiteConfig;
+
+/** Opens connections, and creates or verifies the file's schema. */
+final class SqliteSchema {
+    private static final int VERSION = 1;
+
+    private static final String CREATE_TABLE = """
+            CREATE TABLE IF NOT EXISTS entries (
+              namespace INTEGER NOT NULL,
+              table_name TEXT NOT NULL,
+              key BLOB NOT NULL,
+              value BLOB NOT NULL,
+              PRIMARY KEY (namespace, table_name, key))""";
+
+    private SqliteSchema() {}
+
+    /** Opens a connection whose commits return only after an fsync. */
+    static Connection openConnection(Path file) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+        config.enableFullSync(true); // On macOS a plain fsync leaves data in the drive's cache.
+        config.setGetGeneratedKeys(false); // Otherwise the driver runs a query after each insert.
+        Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+        try (Statement statement = connection.createStatement()) {
+            int version = readVersion(statement);
+            if (version == 0) {
+                statement.execute(CREATE_TABLE);
+                statement.execute("PRAGMA user_version = " + VERSION);
+            } else if (version != VERSION) {
+                throw new SQLException(
+                        "schema version is " + version + ", but this release supports version " + VERSION);
+            }
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    private static int readVersion(Statement statement) throws SQLException {
+        try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
+            return row.next() ? row.getInt(1) : 0;
+        }
+    }
+}
