@@ -1,0 +1,96 @@
+package net.redwater.netdb.router.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.stream.Collectors;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.routing.EpochSchedule;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.router.toml.Durations;
+import net.redwater.netdb.router.toml.TomlFile;
+
+/** Reads and writes the file that defines a network. All of its routers use the same file, and it holds no secret. */
+public final class NetworkFile {
+    static final int FORMAT_VERSION = 1;
+
+    private NetworkFile() {}
+
+    public static NetworkDefinition read(Path file) throws IOException {
+        return TomlFile.read(file, NetworkFileMapper::mapDefinition);
+    }
+
+    /**
+     * Writes a new file; an existing one is never overwritten.
+     *
+     * @throws IllegalArgumentException if {@link #read} would refuse {@code network}
+     */
+    public static void write(Path file, NetworkDefinition network) throws IOException {
+        String text = formatDefinition(network);
+        TomlFile.parse(file.toString(), text, NetworkFileMapper::mapDefinition);
+        Files.writeString(file, text, StandardOpenOption.CREATE_NEW);
+    }
+
+    static String formatDefinition(NetworkDefinition network) {
+        if (!(network.epochSchedule() instanceof EpochSchedule.Periodic rotation)) {
+            throw new IllegalArgumentException("a network file needs a periodic epoch schedule");
+        }
+        NetworkParameters parameters = network.parameters();
+        return """
+                # A netdb network. Every router needs the same values, except for seeds.
+                format_version = %s
+
+                # Bound into every signature and handshake, so that networks cannot mix.
+                network_id = "%s"
+
+                # How long a new floodfill waits before it holds records.
+                probation = "%s"
+
+                # How long records live. They are republished shortly before they expire.
+                service_lifetime = "%s"
+                router_lifetime = "%s"
+
+                # The largest tolerated difference between two routers' clocks.
+                max_clock_skew = "%s"
+
+                # How often routing keys change, and over how long the changes are spread.
+                rotation_period = "%s"
+                rotation_spread = "%s"
+
+                # Limits a tunnel's relays and floodfill candidates per IPv4 /16 or IPv6 /32.
+                # Turn it off only where all routers share a prefix, as on loopback or a LAN.
+                address_prefix_rules = %s
+
+                # The floodfills that a new router asks first. If there are none, it asks the founders.
+                seeds = [
+                %s]
+
+                # The first floodfills, which need no probation.%s""".formatted(
+                FORMAT_VERSION,
+                HexFormat.of().toHexDigits(parameters.networkId()),
+                Durations.formatMillis(parameters.probationMillis()),
+                Durations.formatMillis(parameters.serviceLifetimeMillis()),
+                Durations.formatMillis(parameters.routerLifetimeMillis()),
+                Durations.formatMillis(parameters.maxClockSkewMillis()),
+                Durations.formatMillis(rotation.periodMillis()),
+                Durations.formatMillis(rotation.spreadMillis()),
+                parameters.addressPrefixRules(),
+                network.seeds().stream()
+                        .map(seed -> "  \"" + ContactText.format(seed) + "\",\n")
+                        .collect(Collectors.joining()),
+                network.founders().stream().map(NetworkFile::formatFounder).collect(Collectors.joining()));
+    }
+
+    private static String formatFounder(Floodfill founder) {
+        return """
+
+                [[founder]]
+                contact = "%s"
+                opt_in_time = "%s"
+                """.formatted(ContactText.format(founder.contact()), Instant.ofEpochMilli(founder.optInTimeMillis()));
+    }
+}

@@ -1,0 +1,140 @@
+package net.redwater.netdb.router.config;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.EpochSchedule;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.toml.Durations;
+import net.redwater.netdb.router.toml.TomlSection;
+import net.redwater.netdb.router.toml.TomlValue;
+
+/** Maps and validates the contents of a network file. */
+final class NetworkFileMapper {
+    private static final long MIN_DURATION_MILLIS = 1000;
+    private static final long MAX_DURATION_MILLIS = Duration.ofDays(365).toMillis();
+
+    private NetworkFileMapper() {}
+
+    static NetworkDefinition mapDefinition(TomlSection root) {
+        int version = root.getInt("format_version", 1, Integer.MAX_VALUE, NetworkFile.FORMAT_VERSION);
+        if (version != NetworkFile.FORMAT_VERSION) {
+            throw root.createError(
+                    "format_version",
+                    "is " + version + ", but this release supports version " + NetworkFile.FORMAT_VERSION);
+        }
+        NetworkParameters parameters = mapParameters(root);
+        List<Floodfill> founders = mapFounders(root);
+        boolean ipv4 = founders.get(0).contact().endpoint().isIpv4();
+        List<Contact> seeds = mapContacts(root.getList("seeds"), ipv4);
+        return new NetworkDefinition(
+                parameters,
+                mapRotation(root, parameters),
+                founders,
+                seeds.isEmpty() ? founders.stream().map(Floodfill::contact).toList() : seeds);
+    }
+
+    private static NetworkParameters mapParameters(TomlSection root) {
+        NetworkParameters defaults =
+                NetworkParameters.createDefault(root.get("network_id").parse(NetworkFileMapper::parseNetworkId));
+        return new NetworkParameters(
+                defaults.networkId(),
+                getDurationMillis(root, "probation", 0, defaults.probationMillis()),
+                getDurationMillis(root, "service_lifetime", MIN_DURATION_MILLIS, defaults.serviceLifetimeMillis()),
+                getDurationMillis(root, "router_lifetime", MIN_DURATION_MILLIS, defaults.routerLifetimeMillis()),
+                getDurationMillis(root, "max_clock_skew", MIN_DURATION_MILLIS, defaults.maxClockSkewMillis()),
+                root.getBoolean("address_prefix_rules", defaults.addressPrefixRules()));
+    }
+
+    /** A publish goes to every epoch that its record overlaps (R3), so a short period would multiply all stores. */
+    private static EpochSchedule mapRotation(TomlSection root, NetworkParameters parameters) {
+        long periodMillis =
+                getDurationMillis(root, "rotation_period", MIN_DURATION_MILLIS, EpochSchedule.DEFAULT.periodMillis());
+        long minPeriodMillis = Math.max(parameters.serviceLifetimeMillis(), parameters.routerLifetimeMillis())
+                + 2 * parameters.maxClockSkewMillis();
+        if (periodMillis < minPeriodMillis) {
+            throw root.createError(
+                    "rotation_period",
+                    "expected at least " + Durations.formatMillis(minPeriodMillis)
+                            + " (the longer record lifetime plus twice max_clock_skew), got "
+                            + Durations.formatMillis(periodMillis));
+        }
+        long spreadMillis = root.find("rotation_spread")
+                .map(value -> value.asDurationMillis(0, periodMillis))
+                .orElse(periodMillis);
+        return new EpochSchedule.Periodic(periodMillis, spreadMillis);
+    }
+
+    private static List<Floodfill> mapFounders(TomlSection root) {
+        List<TomlSection> sections = root.getSections("founder");
+        if (sections.size() < ReplicaGroups.MIN_REPLICA_COUNT) {
+            throw root.createError(
+                    "founder",
+                    "expected at least " + ReplicaGroups.MIN_REPLICA_COUNT + " [[founder]] tables, got "
+                            + sections.size());
+        }
+        List<TomlValue> values =
+                sections.stream().map(section -> section.get("contact")).toList();
+        List<Contact> contacts = mapContacts(
+                values, values.get(0).parse(ContactText::parse).endpoint().isIpv4());
+        return IntStream.range(0, sections.size())
+                .mapToObj(index -> new Floodfill(
+                        contacts.get(index),
+                        sections.get(index).get("opt_in_time").parse(NetworkFileMapper::parseTimeMillis)))
+                .toList();
+    }
+
+    private static List<Contact> mapContacts(List<TomlValue> values, boolean ipv4) {
+        List<Contact> contacts = new ArrayList<>();
+        Set<Long> positions = new HashSet<>();
+        Set<Endpoint> endpoints = new HashSet<>();
+        for (TomlValue value : values) {
+            Contact contact = value.parse(ContactText::parse);
+            if (!positions.add(contact.getPosition())) {
+                throw value.createError("router key " + contact.routerKey() + " is listed twice");
+            }
+            if (!endpoints.add(contact.endpoint())) {
+                throw value.createError("address " + contact.endpoint() + " is listed twice");
+            }
+            if (contact.endpoint().isIpv4() != ipv4) {
+                throw value.createError(
+                        "address " + contact.endpoint() + " does not have the first founder's IP version");
+            }
+            contacts.add(contact);
+        }
+        return contacts;
+    }
+
+    private static long getDurationMillis(TomlSection root, String key, long minMillis, long defaultMillis) {
+        return root.find(key)
+                .map(value -> value.asDurationMillis(minMillis, MAX_DURATION_MILLIS))
+                .orElse(defaultMillis);
+    }
+
+    private static long parseNetworkId(String text) {
+        if (!text.matches("\\p{XDigit}{16}")) {
+            throw new IllegalArgumentException("expected 16 hexadecimal digits, got \"" + text + "\"");
+        }
+        return HexFormat.fromHexDigitsToLong(text);
+    }
+
+    private static long parseTimeMillis(String text) {
+        try {
+            return Instant.parse(text).toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw new IllegalArgumentException(
+                    "expected a time such as \"2027-01-31T12:00:00Z\", got \"" + text + "\"", e);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package net.redwater.netdb.router.config;
+
+import java.util.Optional;
+import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.wire.Endpoint;
+
+/**
+ * One router's settings, as in {@code router.toml}.
+ *
+ * @param udpListen the socket's address; a wildcard of either family stands for all addresses of the network's family
+ * @param udpAdvertise the address that other routers send to, if it differs from {@code udpListen}
+ * @param reachability {@link Reachability#UNKNOWN} has the router test it
+ * @param apiListen the address of the HTTP API, which only the {@code netdb} command starts
+ * @param bandwidthKbytesPerSecond the limit on all that the router sends, in units of 1,000 bytes
+ * @param maxRecordCount how many records the router holds as a floodfill
+ */
+public record RouterConfig(
+        Endpoint udpListen,
+        Optional<Endpoint> udpAdvertise,
+        Reachability reachability,
+        Endpoint apiListen,
+        FloodfillMode floodfill,
+        int bandwidthKbytesPerSecond,
+        int maxRecordCount) {
+    static final int MIN_BANDWIDTH_KBYTES_PER_SECOND = 16;
+    static final int MIN_RECORD_COUNT = 1;
+
+    public RouterConfig {
+        requireAtLeast("bandwidthKbytesPerSecond", bandwidthKbytesPerSecond, MIN_BANDWIDTH_KBYTES_PER_SECOND);
+        requireAtLeast("maxRecordCount", maxRecordCount, MIN_RECORD_COUNT);
+    }
+
+    /** Returns a builder that starts from the defaults. */
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    private static void requireAtLeast(String name, int value, int min) {
+        if (value < min) {
+            throw new IllegalArgumentException(name + " is " + value + ", expected at least " + min);
+        }
+    }
+
+    /** Sets the components of {@link RouterConfig} by name. */
+    public static final class Builder {
+        private Endpoint udpListen = EndpointText.parse("0.0.0.0:7650");
+        private Optional<Endpoint> udpAdvertise = Optional.empty();
+        private Reachability reachability = Reachability.UNKNOWN;
+        private Endpoint apiListen = EndpointText.parse("127.0.0.1:7651");
+        private FloodfillMode floodfill = FloodfillMode.AUTO;
+        private int bandwidthKbytesPerSecond = 256;
+        private int maxRecordCount = NodeOptions.DEFAULT_MAX_RECORD_COUNT;
+
+        private Builder() {}
+
+        public Builder udpListen(Endpoint endpoint) {
+            udpListen = endpoint;
+            return this;
+        }
+
+        public Builder udpAdvertise(Endpoint endpoint) {
+            udpAdvertise = Optional.of(endpoint);
+            return this;
+        }
+
+        public Builder reachability(Reachability reachability) {
+            this.reachability = reachability;
+            return this;
+        }
+
+        public Builder apiListen(Endpoint endpoint) {
+            apiListen = endpoint;
+            return this;
+        }
+
+        public Builder floodfill(FloodfillMode mode) {
+            floodfill = mode;
+            return this;
+        }
+
+        public Builder bandwidthKbytesPerSecond(int limit) {
+            bandwidthKbytesPerSecond = limit;
+            return this;
+        }
+
+        public Builder maxRecordCount(int limit) {
+            maxRecordCount = limit;
+            return this;
+        }
+
+        public RouterConfig build() {
+            return new RouterConfig(
+                    udpListen,
+                    udpAdvertise,
+                    reachability,
+                    apiListen,
+                    floodfill,
+                    bandwidthKbytesPerSecond,
+                    maxRecordCount);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package net.redwater.netdb.router.config;
+
+import java.util.Locale;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.router.toml.TomlSection;
+
+/** Reads and writes {@code router.toml}. */
+final class RouterConfigFile {
+    private enum ReachabilitySetting {
+        AUTO,
+        PUBLIC,
+        FIREWALLED
+    }
+
+    private RouterConfigFile() {}
+
+    static RouterConfig mapConfig(TomlSection root) {
+        RouterConfig.Builder builder = RouterConfig.builder();
+        root.find("floodfill").ifPresent(value -> builder.floodfill(value.asEnum(FloodfillMode.class)));
+        root.find("bandwidth_kbytes_per_second")
+                .map(value -> value.asInt(RouterConfig.MIN_BANDWIDTH_KBYTES_PER_SECOND, Integer.MAX_VALUE))
+                .ifPresent(builder::bandwidthKbytesPerSecond);
+        root.find("max_record_count")
+                .map(value -> value.asInt(RouterConfig.MIN_RECORD_COUNT, Integer.MAX_VALUE))
+                .ifPresent(builder::maxRecordCount);
+        root.find("udp_listen").ifPresent(value -> builder.udpListen(value.parse(EndpointText::parse)));
+        root.find("udp_advertise")
+                .ifPresent(value -> builder.udpAdvertise(value.parse(EndpointText::parseDestination)));
+        root.find("api_listen").ifPresent(value -> builder.apiListen(value.parse(EndpointText::parse)));
+        builder.reachability(
+                switch (root.getEnum("reachability", ReachabilitySetting.AUTO)) {
+                    case AUTO -> Reachability.UNKNOWN;
+                    case PUBLIC -> Reachability.PUBLIC;
+                    case FIREWALLED -> Reachability.FIREWALLED;
+                });
+        return builder.build();
+    }
+
+    static String formatConfig(RouterConfig config) {
+        return """
+                # Settings of one netdb router. Every key is optional. Restart the router to apply a change.
+
+                # Whether to serve as a directory server: "auto", "on" or "off". "auto" volunteers while this
+                # router is reachable, has enough bandwidth and uptime, and its clock is right.
+                floodfill = "%s"
+
+                # The limit on everything that this router sends, in units of 1,000 bytes per second.
+                bandwidth_kbytes_per_second = %s
+
+                # How many records to hold as a floodfill. Each takes up to 4 KiB of memory and of disk.
+                max_record_count = %s
+
+                # The UDP socket. 0.0.0.0 and [::] both mean every address of the network's IP version.
+                udp_listen = "%s"
+
+                # The address that other routers send to, if it is not udp_listen, as with a forwarded port.
+                %s
+
+                # Whether unsolicited datagrams arrive: "auto" (tested), "public" or "firewalled".
+                reachability = "%s"
+
+                # The HTTP API, metrics and console. They are not encrypted, so keep them on loopback.
+                api_listen = "%s"
+                """.formatted(
+                        formatEnum(config.floodfill()),
+                        config.bandwidthKbytesPerSecond(),
+                        config.maxRecordCount(),
+                        config.udpListen(),
+                        config.udpAdvertise()
+                                .map(endpoint -> "udp_advertise = \"" + endpoint + "\"")
+                                .orElse("# udp_advertise = \"192.0.2.1:7650\""),
+                        formatEnum(
+                                config.reachability() == Reachability.UNKNOWN
+                                        ? ReachabilitySetting.AUTO
+                                        : config.reachability()),
+                        config.apiListen());
+    }
+
+    private static String formatEnum(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}
