@@ -1,0 +1,151 @@
+package net.redwater.netdb.testbed.checker;
+
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.DISK_LOSS;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.HOSTILE;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.UNREACHABLE;
+import static net.redwater.netdb.testbed.history.SyntheticRecords.createFound;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.SyntheticRecords;
+import net.redwater.netdb.testbed.report.CheckCount;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.Target;
+import net.redwater.netdb.testbed.report.TargetStatistics;
+import org.junit.jupiter.api.Test;
+
+class FreshnessCheckerTest {
+    private static final OperationResult UNAVAILABLE = new OperationResult.Unavailable("timeout");
+
+    private final SyntheticRun run = new SyntheticRun();
+    private final long oldVersion = run.addSave(1, true);
+    private final long newVersion = run.addSave(10, true);
+
+    @Test
+    void acceptsTheOlderVersionFromALookupThatBeganBeforeTheSave() {
+        run.addLookup(9.5, createFound(oldVersion, true));
+        run.addLookup(11, createFound(newVersion, true));
+        assertThat(run.listFindings()).isEmpty();
+        assertThat(run.checkHistory(0).getCount(CheckCount.PROMISE_1_LOOKUPS)).isEqualTo(2);
+    }
+
+    @Test
+    void describesAStaleAnswerWithTwoFaultyReplicas() {
+        run.addFault(HOSTILE, 0, SyntheticRun.NEVER, 0, 7, 8);
+        run.addLookup(20, createFound(oldVersion, true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+        assertThat(run.checkHistory(0)
+                        .findings()
+                        .getDescriptions(FindingKind.PROMISE_1)
+                        .get(0))
+                .contains(
+                        "stale record for service key 0",
+                        "from 20.000 s to 21.000 s",
+                        "version " + oldVersion,
+                        "version " + newVersion,
+                        "6, 7 [HOSTILE from 0.000 s]");
+    }
+
+    @Test
+    void countsMissingRefusedLateAndUnfinishedLookupsAsViolations() {
+        run.addLookup(20, new OperationResult.NotFound(false));
+        run.addLookup(22, new OperationResult.Busy(100));
+        run.addLookup(SyntheticRecords.KEY, 24, 34.001, createFound(newVersion, true));
+        run.getRecorderAt(40, SyntheticRun.READER).beginLookup(SyntheticRecords.KEY, SyntheticRun.toMicros(40));
+        assertThat(run.listFindings()).hasSize(4).containsOnly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void countsAReplicaAsFaultyForFiveSecondsAfterItReturns() {
+        run.addFault(UNREACHABLE, 15, 20, 0, 1, 2);
+        run.addLookup(24.9, createFound(oldVersion, false));
+        run.addLookup(24.9, UNAVAILABLE);
+        run.addLookup(25, UNAVAILABLE);
+        assertThat(run.listFindings())
+                .containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP, FindingKind.STALE_LOOKUP);
+    }
+
+    @Test
+    void exemptsThreeLostDisksOnlyUntilTheNextSave() {
+        run.addFault(DISK_LOSS, 15, 20, 0, 1, 2);
+        run.addLookup(30, new OperationResult.NotFound(true));
+        run.addSave(40, false);
+        run.addLookup(50, new OperationResult.NotFound(true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
+    void ignoresSybilsDuringTheirProbation() {
+        run.addFault(HOSTILE, 0, SyntheticRun.NEVER, 0, 1, 2);
+        run.setEstablishedSecond(100, 0, 1, 2);
+        run.addLookup(50, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void replacesFloodfillsThatHaveQuitOnceNoTableListsThem() {
+        run.addFault(UNREACHABLE, 0, SyntheticRun.NEVER, 0, 1, 2);
+        run.addLookup(100, UNAVAILABLE);
+        run.addLookup(130, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
+    void judgesALookupByTheReplicasOfItsEpoch() {
+        run.addFault(HOSTILE, 0, SyntheticRun.NEVER, 0, 1, 2);
+        run.addLookup(SyntheticRun.ROTATION_SECOND + 1, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void exemptsADisconnectedReader() {
+        run.addFault(UNREACHABLE, 15, 30, SyntheticRun.READER);
+        run.addLookup(20, UNAVAILABLE);
+        assertThat(run.listFindings()).isEmpty();
+        assertThat(run.checkHistory(0).getCount(CheckCount.DISCONNECTED_LOOKUPS))
+                .isOne();
+    }
+
+    @Test
+    void acceptsNotFoundForARecordThatExpiresDuringTheLookup() {
+        run.addLookup(669.5, new OperationResult.NotFound(true));
+        assertThat(run.listFindings()).isEmpty();
+        assertThat(run.checkHistory(0).missingKeyLookups().getCount()).isOne();
+    }
+
+    @Test
+    void rejectsAConfirmedStaleAnswerHoweverManyReplicasCrash() {
+        run.addFault(UNREACHABLE, 15, 30, 0, 1, 2, 3, 4, 5);
+        run.addLookup(20, createFound(oldVersion, true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.CONFIRMED_READ, FindingKind.STALE_LOOKUP);
+    }
+
+    @Test
+    void treatsEventsWithinTheClockAllowanceAsConcurrent() {
+        run.addLookup(10.05, createFound(oldVersion, false));
+        assertThat(run.checkHistory(40_000).findings().getCount(FindingKind.PROMISE_1))
+                .isOne();
+        assertThat(run.checkHistory(60_000).findings().getCount(FindingKind.PROMISE_1))
+                .isZero();
+    }
+
+    @Test
+    void countsATargetAndTheOtherKeysOnItsReplicasWhileItsEventLasts() {
+        OperationResult notFound = new OperationResult.NotFound(true);
+        run.addLookup(15, UNAVAILABLE);
+        run.addLookup(KeyId.ofMissing(1), 15, 16, notFound);
+        run.addLookup(20, UNAVAILABLE);
+        run.addLookup(22, createFound(oldVersion, true));
+        run.addLookup(KeyId.ofMissing(1), 24, 26, notFound);
+        run.addLookup(KeyId.ofMissing(16), 24, 29, notFound);
+        run.addLookup(30, UNAVAILABLE);
+        TargetStatistics target =
+                run.checkHistory(0, new Target(1, true, 20, 30)).targets().get(0);
+        assertThat(target.lookups().getCount()).isEqualTo(2);
+        assertThat(target.getFailedCount()).isOne();
+        assertThat(target.staleLookups().getCount()).isOne();
+        assertThat(target.neighborsBefore().getLatencyMillis(100)).isEqualTo(1000);
+        assertThat(target.neighborsDuring().getLatencyMillis(100)).isEqualTo(2000);
+    }
+}

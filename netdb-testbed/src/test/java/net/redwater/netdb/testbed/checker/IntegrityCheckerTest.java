@@ -1,0 +1,66 @@
+package net.redwater.netdb.testbed.checker;
+
+import static net.redwater.netdb.testbed.history.SyntheticRecords.createFound;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.SyntheticRecords;
+import net.redwater.netdb.testbed.report.FindingKind;
+import org.junit.jupiter.api.Test;
+
+class IntegrityCheckerTest {
+    private final SyntheticRun run = new SyntheticRun();
+    private final long oldVersion = run.addSave(1, false);
+    private final long newVersion = run.addSave(10, false);
+
+    @Test
+    void rejectsAVersionThatWasNeverPublished() {
+        run.addLookup(20, createFound(newVersion + 1, true));
+        run.addLookup(KeyId.ofMissing(3), 22, 23, createFound(newVersion, true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2, FindingKind.PROMISE_2);
+    }
+
+    @Test
+    void rejectsOtherEntryPointsThanWerePublished() {
+        run.addLookup(
+                20,
+                new OperationResult.Found(
+                        SyntheticRecords.createRecord(newVersion), SyntheticRecords.createBody(oldVersion), true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    @Test
+    void rejectsAnExpiredRecord() {
+        run.addLookup(669.5, createFound(newVersion, true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    @Test
+    void rejectsARollbackAcrossARestartOfTheReader() {
+        addRollbackAcross(FaultInterval.Kind.UNREACHABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2, FindingKind.STALE_LOOKUP);
+    }
+
+    @Test
+    void exemptsARollbackAfterTheReaderLostItsDisk() {
+        addRollbackAcross(FaultInterval.Kind.DISK_LOSS);
+        assertThat(run.listFindings()).containsExactly(FindingKind.STALE_LOOKUP);
+    }
+
+    @Test
+    void exemptsAnUnknownVersionOnlyIfThePublishersHistoryCanBeIncomplete() {
+        run.addFault(FaultInterval.Kind.UNREACHABLE, 15, 18, SyntheticRun.PUBLISHER);
+        run.addLookup(20, createFound(newVersion + 4500, true));
+        assertThat(run.checkImportedHistory().findings().getCount(FindingKind.PROMISE_2))
+                .isZero();
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    private void addRollbackAcross(FaultInterval.Kind readerFault) {
+        run.addFault(FaultInterval.Kind.HOSTILE, 0, SyntheticRun.NEVER, 0, 1, 2);
+        run.addFault(readerFault, 30, 35, SyntheticRun.READER);
+        run.addLookup(20, createFound(newVersion, true));
+        run.addLookup(50, createFound(oldVersion, true));
+    }
+}

@@ -1,0 +1,70 @@
+package net.redwater.netdb.testbed.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.testbed.report.FindingKind;
+import org.junit.jupiter.api.Test;
+
+class ReplicaCheckerTest {
+    private final SyntheticRun run = new SyntheticRun();
+    private final long oldVersion = run.addSave(1, true);
+    private final long newVersion = run.addSave(10, true);
+
+    @Test
+    void allowsSixtySecondsForAReplacement() {
+        run.addSnapshot(69, 0, oldVersion);
+        run.addSnapshot(71, 0, newVersion);
+        run.addSnapshot(71, 1, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+        assertThat(run.checkHistory(0)
+                        .findings()
+                        .getDescriptions(FindingKind.PROMISE_3)
+                        .get(0))
+                .contains("floodfill 1 holds version " + oldVersion + " at 71.000 s");
+    }
+
+    @Test
+    void requiresTheRecordOnOldAndNewReplicasAcrossARotationButNotOnOthers() {
+        run.addSave(SyntheticRun.ROTATION_SECOND - 1, true);
+        run.addSnapshot(SyntheticRun.ROTATION_SECOND + 60, 0, newVersion);
+        run.addSnapshot(SyntheticRun.ROTATION_SECOND + 60, 8, 0);
+        run.addSnapshot(SyntheticRun.ROTATION_SECOND + 60, 16, 0);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3, FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void countsTheSixtySecondsFromAReplicasRecovery() {
+        run.addFault(FaultInterval.Kind.UNREACHABLE, 5, 30, 0);
+        run.addSnapshot(94, 0, oldVersion);
+        run.addSnapshot(96, 0, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void rejectsTheLossOfAnAcknowledgedRecordInACrash() {
+        run.addFault(FaultInterval.Kind.UNREACHABLE, 11, 12, 0);
+        run.addAcknowledgement(10, 0, newVersion);
+        run.addSnapshot(13, 0, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_4);
+    }
+
+    @Test
+    void rejectsADeletionOnlyBeforeExpiry() {
+        run.addAcknowledgement(10, 0, newVersion);
+        run.addSnapshot(20, 0, newVersion);
+        run.addSnapshot(30, 0, 0);
+        run.addSnapshot(671, 0, 0);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_4);
+    }
+
+    @Test
+    void exemptsLostDisksAndHostileReplicas() {
+        run.addFault(FaultInterval.Kind.DISK_LOSS, 11, 12, 0);
+        run.addFault(FaultInterval.Kind.HOSTILE, 0, 12, 1);
+        for (int floodfillIndex : new int[] {0, 1}) {
+            run.addAcknowledgement(10, floodfillIndex, newVersion);
+            run.addSnapshot(30, floodfillIndex, 0);
+        }
+        assertThat(run.listFindings()).isEmpty();
+    }
+}

@@ -1,0 +1,145 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.RouterRecorder;
+import net.redwater.netdb.testbed.history.SyntheticRecords;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.Findings;
+import net.redwater.netdb.testbed.report.Measurement;
+import net.redwater.netdb.testbed.report.PartialReport;
+import net.redwater.netdb.testbed.report.Target;
+
+/**
+ * Builds a history without running routers. Routers 0 to 23 are floodfills whose position is their index, so the 8
+ * closest to the key are 0 to 7 before {@link #ROTATION_SECOND} and 8 to 15 after it. Times are seconds.
+ */
+final class SyntheticRun {
+    static final int PUBLISHER = 24;
+    static final int READER = 25;
+    static final int ROTATION_SECOND = 500;
+    static final double NEVER = Double.POSITIVE_INFINITY;
+
+    private static final KeySpace KEY_SPACE = new KeySpace() {
+        @Override
+        public long getEpoch(KeyId key, long wallTimeMillis) {
+            return wallTimeMillis * 1000 < toMicros(ROTATION_SECOND) ? 0 : 1;
+        }
+
+        @Override
+        public long getPosition(KeyId key, long epoch) {
+            return key.index() + 8 * epoch;
+        }
+
+        @Override
+        public long countRoutingKeys(KeyId key, long wallTimeMillis) {
+            return 2 - getEpoch(key, wallTimeMillis);
+        }
+    };
+
+    private final List<RouterTimeline> routers = new ArrayList<>();
+    private long nowMicros;
+    private final HostHistory history = new HostHistory(() -> nowMicros);
+
+    SyntheticRun() {
+        for (int index = 0; index <= READER; index++) {
+            routers.add(
+                    new RouterTimeline(index, index, index < PUBLISHER ? 0 : FaultInterval.NEVER, new ArrayList<>()));
+            history.createRecorder(index);
+        }
+    }
+
+    static long toMicros(double second) {
+        return second == NEVER ? FaultInterval.NEVER : SyntheticRecords.START_MICROS + Math.round(second * 1e6);
+    }
+
+    void addFault(FaultInterval.Kind kind, double fromSecond, double untilSecond, int... routerIndexes) {
+        for (int index : routerIndexes) {
+            routers.get(index)
+                    .faults()
+                    .add(new FaultInterval(kind, toMicros(fromSecond), toMicros(untilSecond), kind.name()));
+        }
+    }
+
+    void setEstablishedSecond(double second, int... routerIndexes) {
+        for (int index : routerIndexes) {
+            routers.set(
+                    index,
+                    new RouterTimeline(
+                            index, index, toMicros(second), routers.get(index).faults()));
+        }
+    }
+
+    RouterRecorder getRecorderAt(double second, int routerIndex) {
+        nowMicros = toMicros(second);
+        return history.getRecorders().get(routerIndex);
+    }
+
+    /** Records a save, and returns its version. */
+    long addSave(double second, boolean confirmed) {
+        long version = toMicros(second) / 1000;
+        SyntheticRecords.recordSave(getRecorderAt(second, PUBLISHER), SyntheticRecords.KEY, version, confirmed);
+        return version;
+    }
+
+    void addLookup(double startSecond, OperationResult result) {
+        addLookup(SyntheticRecords.KEY, startSecond, startSecond + 1, result);
+    }
+
+    void addLookup(KeyId key, double startSecond, double endSecond, OperationResult result) {
+        Consumer<OperationResult> callback = getRecorderAt(startSecond, READER).beginLookup(key, toMicros(startSecond));
+        nowMicros = toMicros(endSecond);
+        callback.accept(result);
+    }
+
+    void addAcknowledgement(double second, int floodfillIndex, long version) {
+        getRecorderAt(second, floodfillIndex).recordAcknowledgement(getRoutingKey(floodfillIndex), version);
+    }
+
+    /** A {@code version} of 0 means that the floodfill holds nothing. */
+    void addSnapshot(double second, int floodfillIndex, long version) {
+        getRecorderAt(second, floodfillIndex)
+                .recordSnapshot(
+                        version == 0
+                                ? Map.of()
+                                : Map.of(getRoutingKey(floodfillIndex), SyntheticRecords.createRecord(version)));
+    }
+
+    PartialReport checkHistory(long clockAllowanceMicros, Target... targets) {
+        return checkHistory(history, clockAllowanceMicros, List.of(targets));
+    }
+
+    PartialReport checkImportedHistory() {
+        HostHistory imported = new HostHistory(() -> nowMicros);
+        history.getRecorders().forEach(recorder -> imported.importIncrement(recorder.exportIncrement()));
+        return checkHistory(imported, 0, List.of());
+    }
+
+    /** Returns one element per finding. Anonymity is left out, since these operations use no tunnel. */
+    List<FindingKind> listFindings() {
+        Findings findings = checkHistory(0).findings();
+        return Stream.of(FindingKind.values())
+                .filter(kind -> kind != FindingKind.ANONYMITY)
+                .flatMap(kind -> Collections.nCopies((int) findings.getCount(kind), kind).stream())
+                .toList();
+    }
+
+    private PartialReport checkHistory(HostHistory host, long clockAllowanceMicros, List<Target> targets) {
+        return new HistoryChecker(
+                        new GroundTruth(routers, KEY_SPACE, host.getPublishes()),
+                        new Measurement(toMicros(0), 1000, clockAllowanceMicros, targets))
+                .checkHost(host);
+    }
+
+    private static RoutingKey getRoutingKey(int floodfillIndex) {
+        return new RoutingKey(floodfillIndex < 8 ? 0 : 8, 0);
+    }
+}

@@ -1,0 +1,175 @@
+package net.redwater.netdb.testbed.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.history.PublishHistory;
+import net.redwater.netdb.testbed.history.TrafficCounter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Document;
+
+class ReportTest {
+    private static final String EVENT_TEXT = "<script>\"a\" & b</script>";
+    private static final RunSummary RUN = new RunSummary(
+            "simulator",
+            "real",
+            1,
+            20,
+            10,
+            5,
+            new LatencyHistogram(3),
+            List.of(new RunSummary.EventMarker(10, 20, EVENT_TEXT)));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void countsARefusalAsTenSecondsAndFindsTheWorstWindow() {
+        PartialReport part = createPart(0, 60);
+        for (int second = 0; second < 60; second++) {
+            addLookup(part, part.liveKeyLookups(), second, 200_000, Outcome.FOUND);
+            part.timeline().getInterval(second).addTraffic(TrafficCounter.TOTAL_BYTES, 6200);
+        }
+        addLookup(part, part.missingKeyLookups(), 59, 1000, Outcome.BUSY);
+        addLookup(part, part.missingKeyLookups(), 0, 1000, Outcome.NOT_FOUND_UNCONFIRMED);
+
+        JsonNode json = new Report(RUN, part).toJson();
+        assertThat(json.at("/lookups/count").asInt()).isEqualTo(62);
+        assertThat(json.at("/lookups/unconfirmed_count").asInt()).isOne();
+        assertThat(json.at("/lookups/latency_ms/max").asDouble()).isEqualTo(10_000);
+        assertThat(json.at("/lookups/live/latency_ms/p99").asDouble()).isEqualTo(200);
+        assertThat(json.at("/lookups/missing/by_status/BUSY").asInt()).isOne();
+        assertThat(json.at("/lookups/worst_window/start_s").asInt()).isEqualTo(50);
+        assertThat(json.at("/lookups/worst_window/count").asInt()).isEqualTo(11);
+        assertThat(json.at("/cost/bytes_per_lookup").asDouble()).isEqualTo(6000);
+    }
+
+    @Test
+    void comparesStoreTrafficWithOneStorePerPublishEvenIfEpochsMostlyOverlap() {
+        PartialReport part = createPart(0, 60);
+        for (int second = 0; second < 60; second++) {
+            long routingKeyCount = second < 50 ? 2 : 1;
+            part.timeline().getInterval(second).addStoresOfPublish(routingKeyCount);
+            part.timeline().getInterval(second).addTraffic(TrafficCounter.FLOOD_BYTES, 15_000 * routingKeyCount);
+        }
+        JsonNode stores = new Report(RUN, part).toJson().path("stores");
+        assertThat(stores.path("flood_bytes_per_store").asDouble()).isEqualTo(15_000);
+        assertThat(stores.path("worst_window_over_usual").asDouble()).isEqualTo(2);
+    }
+
+    @Test
+    void partsOfAFullSizeRunFit64KiBAndMergeWithoutLoss() throws IOException {
+        PartialReport expected = PartialReport.createEmpty(createMeasurement(720));
+        List<PartialReport> parts = new ArrayList<>();
+        for (int hostIndex = 0; hostIndex < 3; hostIndex++) {
+            PartialReport part = createPart(hostIndex, 720);
+            addHostLoad(part, hostIndex);
+            addHostLoad(expected, hostIndex);
+            expected.hosts().addAll(part.hosts());
+            Path file = directory.resolve("part" + hostIndex);
+            part.write(file);
+            assertThat(Files.size(file)).isLessThan(64 * 1024);
+            parts.add(PartialReport.read(file));
+        }
+        JsonNode json = new Report(RUN, PartialReport.merge(parts)).toJson();
+        assertThat(json).isEqualTo(new Report(RUN, expected).toJson());
+        assertThat(json.at("/violations/promise_1").asInt()).isEqualTo(3 * 720);
+        assertThat(json.at("/examples/promise_1")).hasSize(Findings.MAX_EXAMPLES);
+        assertThat(json.at("/hosts/median_cpu_percent").asDouble()).isEqualTo(10);
+        assertThat(json.at("/hosts/busiest_cpu_percent").asDouble()).isEqualTo(20);
+    }
+
+    @Test
+    void refusesARepeatedHostAnotherRunAndAnotherFormat() throws IOException {
+        assertThatThrownBy(() -> PartialReport.merge(List.of(createPart(0, 60), createPart(0, 60))))
+                .hasMessageContaining("already merged");
+        assertThatThrownBy(() -> PartialReport.merge(List.of(createPart(0, 60), createPart(1, 30))))
+                .hasMessageContaining("durationSeconds=30");
+        Path file = directory.resolve("publishes");
+        new PublishHistory(List.of()).write(file);
+        assertThatThrownBy(() -> PartialReport.read(file))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(file.toString());
+    }
+
+    @Test
+    void writesWellFormedFilesForARunWithoutOperationsAndEscapesText() throws Exception {
+        PartialReport part = createPart(0, 3);
+        part.findings().add(FindingKind.ANONYMITY, 2, 1, () -> EVENT_TEXT);
+        Report report = new Report(RUN, part);
+        report.writeTo(directory);
+
+        assertThat(report.getViolationCount()).isEqualTo(2);
+        assertThat(report.formatSummary()).contains("anonymity: 2", EVENT_TEXT);
+        assertThat(Files.readString(directory.resolve("report.json"))).doesNotContain("NaN", "Infinity");
+        assertThat(Files.readString(directory.resolve("report.html")))
+                .contains("<svg", "&lt;script&gt;")
+                .doesNotContain("<script", "NaN");
+        Document chart = DocumentBuilderFactory.newInstance()
+                .newDocumentBuilder()
+                .parse(directory.resolve("timeline.svg").toFile());
+        assertThat(chart.getDocumentElement().getTextContent()).contains(EVENT_TEXT);
+    }
+
+    private static Measurement createMeasurement(int durationSeconds) {
+        return new Measurement(0, durationSeconds, 0, List.of(new Target(1, true, 10, 20)));
+    }
+
+    /** Each host uses 10% of a core more than the previous one. */
+    private static PartialReport createPart(int hostIndex, int durationSeconds) {
+        PartialReport part = PartialReport.createEmpty(createMeasurement(durationSeconds));
+        part.hosts().add(new HostUsage(hostIndex, 100_000L * hostIndex * durationSeconds, 1000));
+        return part;
+    }
+
+    /** Adds the share of one of 1,000 hosts: 40 lookups and a publish per second. */
+    private static void addHostLoad(PartialReport part, long seed) {
+        RandomGenerator random = new SplittableRandom(seed);
+        for (int second = 0; second < part.measurement().durationSeconds(); second++) {
+            IntervalStatistics interval = part.timeline().getInterval(second);
+            for (int index = 0; index < 40; index++) {
+                addLookup(
+                        part,
+                        index < 28 ? part.liveKeyLookups() : part.missingKeyLookups(),
+                        second,
+                        random.nextLong(100_000, 1_500_000),
+                        Outcome.FOUND);
+            }
+            Operation publish = createOperation(random.nextLong(500_000, 4_000_000), Outcome.SAVED);
+            part.publishes().add(publish);
+            interval.getPublishes().add(publish);
+            interval.addStoresOfPublish(2);
+            part.targets().get(0).lookups().add(createOperation(random.nextLong(1_500_000), Outcome.FOUND));
+            Stream.of(TrafficCounter.values())
+                    .forEach(counter -> interval.addTraffic(counter, random.nextInt(300_000)));
+            String description = "violation " + random.nextLong();
+            part.findings().add(FindingKind.PROMISE_1, 1, second + random.nextDouble(), () -> description);
+            part.incrementCount(CheckCount.PROMISE_1_LOOKUPS);
+        }
+    }
+
+    private static void addLookup(
+            PartialReport part, OperationStatistics totals, int second, long latencyMicros, Outcome outcome) {
+        Operation lookup = createOperation(latencyMicros, outcome);
+        totals.add(lookup);
+        part.timeline().getInterval(second).getLookups().add(lookup);
+    }
+
+    private static Operation createOperation(long latencyMicros, Outcome outcome) {
+        return new Operation(0, KeyId.ofService(0), 0, 0, latencyMicros, outcome, 0, 0, 0, 0);
+    }
+}
