@@ -28,6 +28,11 @@ public enum MisbehaviorMode {
     private static final MisbehaviorMode[] CONCRETE_MODES =
             EnumSet.complementOf(EnumSet.of(MIXED)).toArray(MisbehaviorMode[]::new);
 
+    /** Returns the delay of one request or datagram in mode {@link #STALL}. */
+    static long generateStallMillis(RandomGenerator random) {
+        return random.nextLong(5_000, 30_000);
+    }
+
     /** Returns the mode to apply to one request or datagram, which is never {@link #MIXED}. */
     MisbehaviorMode selectConcreteMode(RandomGenerator random) {
         return this == MIXED ? CONCRETE_MODES[random.nextInt(CONCRETE_MODES.length)] : this;

@@ -1,0 +1,40 @@
+package net.redwater.netdb.testbed.hostile;
+
+import java.util.function.Consumer;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** An incoming request whose subclasses observe or alter what the honest handler does with it. */
+abstract class ForwardingRequest implements IncomingRequest {
+    private final IncomingRequest delegate;
+
+    ForwardingRequest(IncomingRequest delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public Endpoint getSource() {
+        return delegate.getSource();
+    }
+
+    @Override
+    public byte[] getPayload() {
+        return delegate.getPayload();
+    }
+
+    @Override
+    public void reply(byte[] payload, byte @Nullable [] attachment) {
+        delegate.reply(payload, attachment);
+    }
+
+    @Override
+    public void refuse(byte[] payload) {
+        delegate.refuse(payload);
+    }
+
+    @Override
+    public void requestUpload(Consumer<byte[]> callback) {
+        delegate.requestUpload(callback);
+    }
+}

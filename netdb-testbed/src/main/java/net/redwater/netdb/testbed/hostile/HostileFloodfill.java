@@ -1,0 +1,159 @@
+package net.redwater.netdb.testbed.hostile;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.LookupQuery;
+import net.redwater.netdb.core.directory.StoreQuery;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/** Serves directory requests as a {@link MisbehaviorMode} says, in front of the production handlers. */
+final class HostileFloodfill {
+    private static final int RETRY_AFTER_MILLIS = 5000;
+
+    /** The reply to a reconciliation request that finds nothing to list or fetch. */
+    private static final byte[] NOTHING_ATTACHED = {};
+
+    private final Environment environment;
+    private final RandomGenerator random;
+    private final VersionArchive archive;
+    private final RecordForger forger;
+
+    HostileFloodfill(Environment environment, NetworkParameters parameters, RandomGenerator random) {
+        this.environment = environment;
+        this.random = random;
+        archive = new VersionArchive(environment, parameters);
+        forger = new RecordForger(environment, parameters, random, archive);
+    }
+
+    static boolean isDirectoryRequest(RequestType type) {
+        return type.getCode() < RequestType.MEMBERSHIP.getCode();
+    }
+
+    /** Serves one directory request. {@code mode} is null for honest service, and never {@code MIXED}. */
+    void handleRequest(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
+        if (mode == MisbehaviorMode.STALL) {
+            honestHandler.handleRequest(new StalledRequest(request, MisbehaviorMode.generateStallMillis(random)));
+        } else if (mode == MisbehaviorMode.BUSY) {
+            request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS).encode());
+        } else if (mode != MisbehaviorMode.DROP) {
+            switch (RequestType.of(request.getPayload())) {
+                case LOOKUP -> handleLookup(mode, request, honestHandler);
+                case STORE, FLOOD -> handleStore(mode, request, honestHandler);
+                default -> handleReconciliation(mode, request, honestHandler);
+            }
+        }
+    }
+
+    private void handleLookup(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
+        RoutingKey routingKey = LookupQuery.decode(request.getPayload()).routingKey();
+        if (mode == null) {
+            honestHandler.handleRequest(archive.observeRecords(routingKey, request));
+            return;
+        }
+        List<SignedRecord> versions = archive.getVersions(routingKey);
+        if (mode == MisbehaviorMode.FORGE) {
+            RecordForger.Forgery forgery = forger.createForgery(routingKey);
+            sendAnswer(request, forgery.stamp(), forgery.attachment());
+        } else if (mode == MisbehaviorMode.NOT_FOUND || versions.isEmpty()) {
+            sendAnswer(request, VersionStamp.NONE, null);
+        } else {
+            // ACK_AND_DROP also answers from the archive, because reconciliation refills the honest store.
+            SignedRecord record =
+                    mode == MisbehaviorMode.STALE ? selectStaleVersion(versions) : versions.get(versions.size() - 1);
+            sendAnswer(request, record.getStamp(), record.getBytes());
+        }
+    }
+
+    /** Alternates at random between the oldest version, which may have expired, and the oldest that is still valid. */
+    private SignedRecord selectStaleVersion(List<SignedRecord> versions) {
+        boolean expiredAllowed = random.nextBoolean();
+        long nowMillis = environment.clock().getWallTimeMillis();
+        return versions.stream()
+                .filter(record -> expiredAllowed || !record.getHeader().isExpired(nowMillis))
+                .findFirst()
+                .orElse(versions.get(0));
+    }
+
+    private static void sendAnswer(IncomingRequest request, VersionStamp stamp, byte @Nullable [] attachment) {
+        request.reply(new DirectoryReply.Answer(stamp, false).encode(), attachment);
+    }
+
+    private void handleStore(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
+        RoutingKey routingKey = StoreQuery.decode(request.getPayload()).routingKey();
+        IncomingRequest observedRequest = archive.observeRecords(routingKey, request);
+        if (mode == MisbehaviorMode.ACK_AND_DROP) {
+            // The upload goes to one replica at a time, so taking it without flooding also delays the honest ones.
+            request.requestUpload(upload -> {});
+            request.reply(new DirectoryReply.Stored().encode(), null);
+        } else if (mode == MisbehaviorMode.FORGE && RequestType.of(request.getPayload()) == RequestType.STORE) {
+            request.reply(
+                    new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(),
+                    forger.createForgery(routingKey).attachment());
+        } else {
+            honestHandler.handleRequest(observedRequest);
+        }
+    }
+
+    private void handleReconciliation(
+            @Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
+        if (mode == null) {
+            honestHandler.handleRequest(request);
+        } else if (mode == MisbehaviorMode.FORGE) {
+            honestHandler.handleRequest(new TamperedRequest(request));
+        } else {
+            request.reply(NOTHING_ATTACHED, null);
+        }
+    }
+
+    /** Delays every datagram that the honest handler sends for the request. */
+    private final class StalledRequest extends ForwardingRequest {
+        private final long delayMillis;
+
+        StalledRequest(IncomingRequest delegate, long delayMillis) {
+            super(delegate);
+            this.delayMillis = delayMillis;
+        }
+
+        @Override
+        public void reply(byte[] payload, byte @Nullable [] attachment) {
+            environment.scheduler().schedule(delayMillis, () -> super.reply(payload, attachment));
+        }
+
+        @Override
+        public void refuse(byte[] payload) {
+            environment.scheduler().schedule(delayMillis, () -> super.refuse(payload));
+        }
+
+        @Override
+        public void requestUpload(Consumer<byte[]> callback) {
+            environment.scheduler().schedule(delayMillis, () -> super.requestUpload(callback));
+        }
+    }
+
+    /** Flips a bit in the honest handler's attachment. */
+    private final class TamperedRequest extends ForwardingRequest {
+        TamperedRequest(IncomingRequest delegate) {
+            super(delegate);
+        }
+
+        @Override
+        public void reply(byte[] payload, byte @Nullable [] attachment) {
+            byte[] altered = attachment == null ? null : attachment.clone();
+            if (altered != null) {
+                RecordForger.flipRandomBit(altered, 0, altered.length, random);
+            }
+            super.reply(payload, altered);
+        }
+    }
+}
