@@ -1,0 +1,109 @@
+package net.redwater.netdb.testbed.simulator;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.testbed.driver.RouterHost;
+import net.redwater.netdb.testbed.engine.Event;
+import net.redwater.netdb.testbed.engine.LogicalProcess;
+
+/** One router's machine, as a logical process of the event engine. */
+final class SimulatedRouterHost implements RouterHost {
+    private final SimulatedHost network;
+    private final int routerIndex;
+    private final LogicalProcess process;
+    private final RandomGenerator random;
+    private final CryptoSuite crypto;
+    private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
+    private DatagramReceiver receiver = (sourceIndex, datagram) -> {};
+
+    SimulatedRouterHost(
+            SimulatedHost network,
+            int routerIndex,
+            LogicalProcess process,
+            RandomGenerator random,
+            CryptoSuite crypto) {
+        this.network = network;
+        this.routerIndex = routerIndex;
+        this.process = process;
+        this.random = random;
+        this.crypto = crypto;
+    }
+
+    @Override
+    public void start(DatagramReceiver receiver, Runnable firstTask) {
+        this.receiver = receiver;
+        scheduleAt(getTimeMicros(), firstTask);
+    }
+
+    @Override
+    public long getTimeMicros() {
+        return process.getNowMicros();
+    }
+
+    @Override
+    public Cancellable scheduleAt(long timeMicros, Runnable task) {
+        TimerEvent timer = new TimerEvent(task);
+        process.scheduleEvent(timeMicros - getTimeMicros(), timer);
+        return timer;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public CryptoSuite getCrypto() {
+        return crypto;
+    }
+
+    @Override
+    public void send(int destinationIndex, byte[] datagram, long delayMicros) {
+        if (datagram.length > Transport.MAX_DATAGRAM_BYTES) {
+            throw new IllegalStateException("router " + routerIndex + " sent a datagram of " + datagram.length
+                    + " bytes, expected at most " + Transport.MAX_DATAGRAM_BYTES);
+        }
+        SimulatedRouterHost destination = network.getRouterHost(destinationIndex);
+        // Receivers decrypt in place, while senders keep their array for retransmission.
+        process.sendEvent(
+                destination.process,
+                Math.max(delayMicros, SimulatedHost.MIN_DELAY_MICROS),
+                new DatagramEvent(routerIndex, destination, datagram.clone()));
+    }
+
+    @Override
+    public SimulatedDisk openDisk(int diskIndex) {
+        return disks.computeIfAbsent(diskIndex, unused -> new SimulatedDisk(this));
+    }
+
+    @Override
+    public void copyDisk(int sourceDiskIndex, int targetDiskIndex) {
+        openDisk(sourceDiskIndex).copyTo(openDisk(targetDiskIndex));
+    }
+
+    @Override
+    public void discardUnsyncedWrites() {
+        disks.values().forEach(SimulatedDisk::discardUnsyncedWrites);
+    }
+
+    private static final class DatagramEvent extends Event {
+        private final int sourceIndex;
+        private final SimulatedRouterHost destination;
+        private final byte[] datagram;
+
+        DatagramEvent(int sourceIndex, SimulatedRouterHost destination, byte[] datagram) {
+            this.sourceIndex = sourceIndex;
+            this.destination = destination;
+            this.datagram = datagram;
+        }
+
+        @Override
+        protected void run() {
+            destination.receiver.handleDatagram(sourceIndex, datagram);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package net.redwater.netdb.testbed.simulator;
+
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+
+/**
+ * How a simulation is executed.
+ *
+ * @param threadCount the maximum number of threads; it never affects the result
+ * @param realCrypto whether to use the production primitives instead of {@link StandInCryptoSuite}. Off by default
+ *     because it is several times slower; turn it on after a change to the use of cryptography (journal/simulator.md)
+ */
+public record SimulationOptions(int threadCount, boolean realCrypto) {
+    /** Runs on the caller's thread with stand-in cryptography. */
+    public static final SimulationOptions SINGLE_THREADED = new SimulationOptions(1, false);
+
+    private static final int MAX_THREAD_COUNT = 1024;
+
+    public SimulationOptions {
+        if (threadCount < 1 || threadCount > MAX_THREAD_COUNT) {
+            throw new IllegalArgumentException(
+                    "thread count is " + threadCount + ", expected 1 to " + MAX_THREAD_COUNT);
+        }
+    }
+
+    CryptoSuite createCrypto() {
+        return realCrypto ? new StandardCryptoSuite() : new StandInCryptoSuite();
+    }
+
+    String getCryptoName() {
+        return realCrypto ? "real" : "stand-in";
+    }
+}
