@@ -36,6 +36,9 @@ final class RelayPool {
     /** A record is republished with an eleventh of its lifetime left; the pool must not hold the old one for longer. */
     private static final int MIN_REBUILDS_PER_RECORD_LIFETIME = 12;
 
+    /** How long an expired pool is served, which on a busy floodfill covers its rebuild. */
+    private static final long MAX_OVERDUE_MILLIS = 30_000;
+
     private static final double SIGNIFICANT_GROWTH_FACTOR = 1.1;
 
     private final PresenceContext context;
@@ -57,8 +60,8 @@ final class RelayPool {
     }
 
     /**
-     * Returns the pool, or null while it represents less than half of the stored router records. When a network starts,
-     * serving its first few records would make them the sticky first hops of all routers.
+     * Returns the pool, or null while it is stale or represents less than half of the stored router records. When a
+     * network starts, serving its first few records would make them the sticky first hops of all routers.
      */
     @Nullable
     List<RelayRecord> findRelays() {
@@ -67,7 +70,8 @@ final class RelayPool {
             countAtMillis = nowMillis + COUNT_INTERVAL_MILLIS;
             rebuildIfDue(nowMillis);
         }
-        return recordCountAtRebuild == 0 || recordCount > 2 * recordCountAtRebuild ? null : relays;
+        boolean stale = nowMillis >= expiresAtMillis + MAX_OVERDUE_MILLIS;
+        return stale || recordCount > 2 * recordCountAtRebuild ? null : relays;
     }
 
     private void rebuildIfDue(long nowMillis) {

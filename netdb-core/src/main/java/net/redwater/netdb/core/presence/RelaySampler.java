@@ -2,9 +2,13 @@ package net.redwater.netdb.core.presence;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -13,6 +17,8 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.tunnel.RelaySource;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -59,7 +65,7 @@ final class RelaySampler implements RelaySource {
     }
 
     private void requestSample() {
-        List<Contact> sources = context.selectFloodfills(SOURCE_COUNT + SPARE_SOURCE_COUNT, unused -> true);
+        List<Contact> sources = selectSources(SOURCE_COUNT + SPARE_SOURCE_COUNT);
         if (sources.isEmpty()) {
             scheduleRetry();
             return;
@@ -76,6 +82,25 @@ final class RelaySampler implements RelaySource {
                 .send(
                         new Request(targets, List.of(rule), sourceCount, null, false, TIMEOUT_MILLIS),
                         response -> handleSample(response, sourceCount, recordsPerSource));
+    }
+
+    /**
+     * Draws a random replica of a random key for each source, so that a floodfill is asked in proportion to the records
+     * that it holds. Uniform sources would favor the relays stored on floodfills with small ranges.
+     */
+    private List<Contact> selectSources(int maxCount) {
+        RandomGenerator random = context.environment().random();
+        FloodfillTable table = context.membership().getTable();
+        Set<Contact> sources = new LinkedHashSet<>();
+        Predicate<Contact> eligible = floodfill -> !sources.contains(floodfill)
+                && !floodfill.routerKey().equals(context.identity().key());
+        for (int count = 0; count < maxCount; count++) {
+            List<Contact> replicas =
+                    table.getReplicas(new RoutingKey(random.nextLong(), 0)).getMembers();
+            sources.addAll(RandomSelection.selectElements(random, replicas, 1, eligible));
+        }
+        sources.addAll(context.selectFloodfills(maxCount - sources.size(), eligible));
+        return List.copyOf(sources);
     }
 
     private void handleSample(Response response, int sourceCount, int recordsPerSource) {

@@ -1,0 +1,79 @@
+package net.redwater.netdb.core.presence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import net.redwater.netdb.core.node.NodeStatus;
+import net.redwater.netdb.core.presence.NatNetwork.NatRouter;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import org.junit.jupiter.api.Test;
+
+class PresenceTest {
+    /** Enough floodfills for a router not to have contacted all of them. */
+    private static final int LARGE_FOUNDER_COUNT = 64;
+
+    @Test
+    void dialBackSeparatesRelaysFromClientsBehindNat() {
+        NatNetwork network = new NatNetwork(LARGE_FOUNDER_COUNT);
+        NatRouter open = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        NatRouter filtered = network.addRouter(Reachability.UNKNOWN, FloodfillMode.ON);
+        filtered.filtering = true;
+
+        network.scheduler.advanceTime(15_000);
+
+        assertThat(open.node.getStatus().role()).isEqualTo(NodeStatus.Role.RELAY);
+        assertThat(open.node.getStatus().roleReason()).contains("uptime");
+        assertThat(open.publishedRecord.endpoint()).isEqualTo(open.externalEndpoint);
+        assertThat(filtered.node.getStatus().role()).isEqualTo(NodeStatus.Role.CLIENT);
+        assertThat(filtered.node.getStatus().roleReason()).contains("firewalled");
+        assertThat(filtered.publishedRecord.endpoint()).isNull();
+        assertThat(filtered.node.getStatus().knownRelayCount()).isGreaterThan(RelaySampler.SAMPLE_SIZE / 2);
+    }
+
+    @Test
+    void openNatMappingsInASmallNetworkDoNotCountAsReachability() {
+        NatNetwork network = new NatNetwork(4);
+        NatRouter filtered = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        filtered.filtering = true;
+
+        network.scheduler.advanceTime(30_000);
+
+        assertThat(filtered.node.getStatus().reachability()).isEqualTo(Reachability.UNKNOWN);
+        assertThat(filtered.publishedRecord.endpoint()).isNull();
+        assertThat(filtered.node.getStatus().knownRelayCount()).isEqualTo(4);
+    }
+
+    @Test
+    void candidateSurvivesARestartInAutoModeAndLeavesInOffMode() {
+        NatNetwork network = new NatNetwork(4);
+        NatRouter router = network.addRouter(Reachability.UNKNOWN, FloodfillMode.ON);
+        network.scheduler.advanceTime(10_000);
+        assertThat(router.publishedRecord.floodfill()).isTrue();
+
+        router.host.crashProcess();
+        router.startNode(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        network.scheduler.advanceTime(10_000);
+        assertThat(router.node.getStatus().role()).isEqualTo(NodeStatus.Role.CANDIDATE);
+
+        router.host.crashProcess();
+        router.startNode(Reachability.PUBLIC, FloodfillMode.OFF);
+        network.scheduler.advanceTime(10_000);
+        assertThat(router.node.getStatus().role()).isEqualTo(NodeStatus.Role.RELAY);
+        assertThat(router.publishedRecord.floodfill()).isFalse();
+    }
+
+    @Test
+    void floodfillKeepsItsAgeWhenItsAddressChanges() {
+        NatNetwork network = new NatNetwork(6);
+        NatRouter moved = network.routers.get(5);
+        network.scheduler.advanceTime(10_000);
+
+        moved.attachGateway(network.links.addHost());
+        network.scheduler.advanceTime(Duration.ofMinutes(5).toMillis());
+
+        assertThat(network.routers.get(0).node.getStatus().table().getFloodfills())
+                .contains(new Floodfill(Contact.of(moved.identity, moved.externalEndpoint), 0));
+        assertThat(moved.publishedRecord.endpoint()).isEqualTo(moved.externalEndpoint);
+    }
+}

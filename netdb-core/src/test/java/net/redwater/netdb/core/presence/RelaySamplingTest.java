@@ -1,0 +1,169 @@
+package net.redwater.netdb.core.presence;
+
+import static net.redwater.netdb.core.presence.PresenceContexts.createContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.exchange.ExchangeNetwork;
+import net.redwater.netdb.core.exchange.ExchangeNetwork.Peer;
+import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RouterRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RelaySamplingTest {
+    private final ExchangeNetwork network = new ExchangeNetwork(16);
+
+    /** Stored on every floodfill. */
+    private final List<SignedRecord> records = new ArrayList<>();
+
+    @BeforeEach
+    void registerServers() {
+        for (Peer floodfill : network.floodfills) {
+            new RelaySampleServer(createContext(network, floodfill), () -> records)
+                    .registerHandlers(floodfill.exchange()::register);
+        }
+    }
+
+    @Test
+    void firstSamplesAreEvenWhenRecordsArriveWhileRoutersStart() {
+        List<RelaySampler> samplers =
+                Stream.generate(this::startSampler).limit(40).toList();
+        List<Contact> earlyRelays = addRelays(20);
+        for (int step = 0; step < 8; step++) {
+            network.scheduler.advanceTime(400);
+            addRelays(10);
+        }
+
+        network.scheduler.runUntil(
+                () -> samplers.stream().noneMatch(sampler -> sampler.getRelays().isEmpty()), 10_000);
+
+        List<Contact> sampled = samplers.stream()
+                .flatMap(sampler -> sampler.getRelays().stream())
+                .toList();
+        assertThat(new HashSet<>(sampled)).hasSize(100);
+        assertThat((double) sampled.stream().filter(earlyRelays::contains).count() / sampled.size())
+                .isBetween(0.15, 0.25);
+    }
+
+    @Test
+    void hostileSourceContributesAtMostItsShareAndNoForgery() {
+        addRelays(60);
+        List<Peer> hostileRelays = Stream.generate(network::addPeer).limit(16).toList();
+        ByteWriter oversizedSample = new ByteWriter();
+        hostileRelays.forEach(relay -> oversizedSample.writeSizedBytes(
+                signRecord(relay, relay.getEndpoint()).getBytes()));
+        Peer impersonated = network.addPeer();
+        byte[] forgery =
+                signRecord(impersonated, impersonated.getEndpoint()).getBytes().clone();
+        forgery[RecordHeader.BYTES] ^= 1;
+        // More hostile sources of each kind than there are spares, so that at least one of each is asked.
+        for (int index = 0; index < 10; index++) {
+            byte[] sample = (index < 5 ? oversizedSample : new ByteWriter().writeSizedBytes(forgery)).toByteArray();
+            network.floodfills
+                    .get(index)
+                    .exchange()
+                    .register(RequestType.RELAY_SAMPLE, request -> request.reply(new byte[] {1}, sample));
+        }
+
+        List<Contact> sample = waitForSample(startSampler());
+
+        assertThat(sample).doesNotContain(impersonated.getContact());
+        assertThat(hostileRelays)
+                .filteredOn(relay -> sample.contains(relay.getContact()))
+                .hasSize(RelaySampler.SAMPLE_SIZE / RelaySampler.SOURCE_COUNT);
+    }
+
+    @Test
+    void claimedEndpointIsNotSampledAndIsPingedOncePerVersion() {
+        List<Contact> relays = addRelays(2);
+        Endpoint thirdParty = network.links.addHost().getEndpoint();
+        SignedRecord claim = signRecord(network.addPeer(), thirdParty);
+        SignedRecord firewalled = signRecord(network.addPeer(), null);
+        records.addAll(List.of(claim, firewalled));
+        RelaySampler sampler = startSampler();
+
+        network.scheduler.advanceTime(Duration.ofMinutes(40).toMillis());
+
+        assertThat(sampler.getRelays())
+                .containsAll(relays)
+                .extracting(Contact::routerKey)
+                .doesNotContain(claim.getKey(), firewalled.getKey());
+        assertThat(network.countBytesTo(thirdParty)).isBetween(1, network.floodfills.size() * claim.getBytes().length);
+    }
+
+    @Test
+    void poolHoldsOneRelayPerAddressPrefix() {
+        addRelays(4);
+        Contact shared = addRelays(1).get(0);
+        for (int count = 0; count < 40; count++) {
+            records.add(signBody(
+                    network.addPeer(), new RouterRecord(shared.encryptionKey(), shared.endpoint(), false, Map.of())));
+        }
+        RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
+
+        assertThat(pool.findRelays()).isNull();
+        network.scheduler.advanceTime(1000);
+        network.scheduler.runUntil(() -> pool.findRelays() != null, 1000);
+
+        assertThat(pool.findRelays()).hasSize(5);
+    }
+
+    @Test
+    void refreshReplacesRelaysThatHaveQuit() {
+        List<Endpoint> formerRelays =
+                addRelays(30).stream().map(Contact::endpoint).toList();
+        RelaySampler sampler = startSampler();
+        waitForSample(sampler);
+
+        network.links.setFilter(datagram -> !formerRelays.contains(datagram.destination()));
+        List<Contact> newRelays = addRelays(30);
+        network.scheduler.advanceTime(Duration.ofMinutes(60).toMillis());
+
+        assertThat(sampler.getRelays()).isNotEmpty().isSubsetOf(newRelays);
+    }
+
+    private RelaySampler startSampler() {
+        RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()));
+        sampler.start();
+        return sampler;
+    }
+
+    private List<Contact> waitForSample(RelaySampler sampler) {
+        network.scheduler.runUntil(() -> !sampler.getRelays().isEmpty(), 10_000);
+        return sampler.getRelays();
+    }
+
+    private List<Contact> addRelays(int relayCount) {
+        List<Peer> relays = Stream.generate(network::addPeer).limit(relayCount).toList();
+        for (Peer relay : relays) {
+            new RelaySampleServer(createContext(network, relay), List::of).registerHandlers(relay.exchange()::register);
+            records.add(signRecord(relay, relay.getEndpoint()));
+        }
+        return relays.stream().map(Peer::getContact).toList();
+    }
+
+    private SignedRecord signRecord(Peer owner, Endpoint endpoint) {
+        return signBody(owner, new RouterRecord(owner.getContact().encryptionKey(), endpoint, false, Map.of()));
+    }
+
+    private SignedRecord signBody(Peer owner, RouterRecord body) {
+        return SignedRecord.sign(
+                network.links.getCrypto(),
+                ExchangeNetwork.PARAMETERS,
+                owner.identity(),
+                1,
+                network.scheduler.getWallTimeMillis(),
+                body.encode());
+    }
+}
