@@ -1,0 +1,23 @@
+# Testing reachability with one socket and no reflection
+
+## Problem
+
+Routers behind NAT must not be offered as relays. A test needs an unsolicited datagram, and must not let anyone direct
+datagrams at a third party (R13). The options were compared by reasoning, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Compare the observed address with the socket's | Misses firewalls, and misjudges forwarded ports. |
+| The asked floodfill dials back | The request has opened the NAT for that floodfill, so every router looks public. |
+| It dials back from a second port | Needs a second socket, and passes NATs that filter by address alone. |
+| Ask the dialer through a tunnel | The dialer cannot validate the endpoint, so anyone could aim it anywhere. |
+| One floodfill validates the address and a second dials | Chosen. |
+
+## What the choice still needed
+
+The second floodfill is not enough. Membership polls, relay samples and the router's own record open mappings for
+dozens of floodfills, and in a small network for all of them. The router therefore remembers its recent destinations in
+two Bloom filters of 2 KiB, picks dialers outside them, and checks again when the dial-back arrives. With no such dialer
+the result is "unknown", and the router stays a client: a missing relay costs less than one that fails every tunnel.
+
+`PresenceTest` covers both cases against a modelled NAT, with 64 and with 4 floodfills. No real NAT has been tried.
