@@ -53,6 +53,11 @@ final class RosterDownload {
         fetchManifest(0, new ByteWriter());
     }
 
+    /** Sends no more requests, and does not run the callback. */
+    void cancel() {
+        finished = true;
+    }
+
     /** Appends the remaining parts of the manifest from one voter, and starts over with the next voter on failure. */
     private void fetchManifest(int voterIndex, ByteWriter manifest) {
         if (voterIndex == ballot.voters().size()) {
@@ -65,6 +70,9 @@ final class RosterDownload {
                 .writeU8(manifest.getLength() / Request.MAX_BLOB_BYTES)
                 .toByteArray();
         context.fetchAttachment(ballot.voters().get(voterIndex), payload, TIMEOUT_MILLIS, part -> {
+            if (finished) {
+                return;
+            }
             manifest.writeBytes(part);
             int missingBytes = ballot.pageCount() * Digest.BYTES - manifest.getLength();
             if (missingBytes > 0 && part.length == Request.MAX_BLOB_BYTES) {

@@ -1,8 +1,11 @@
 package net.redwater.netdb.core.membership;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class RosterPoll {
     /** A change of more than one entry in this many is too large to leave undecided or to take from a small sample. */
     private static final int LARGE_CHANGE_DIVISOR = 20;
+
+    private static final int MAX_CONCURRENT_DOWNLOADS = 4;
 
     /** What the replies must include for the poll to count. */
     enum Requirement {
@@ -27,9 +32,15 @@ final class RosterPoll {
     /**
      * @param delta the majority's changes, or null if the poll failed
      * @param large whether {@code delta} changes a large share of the roster
+     * @param conclusive false if a single liar may have kept changes out of {@code delta}
      * @param majorityReplied whether most of the sample was reachable
      */
-    record Result(@Nullable RosterDelta delta, boolean large, boolean majorityReplied, long startMonotonicMillis) {}
+    record Result(
+            @Nullable RosterDelta delta,
+            boolean large,
+            boolean conclusive,
+            boolean majorityReplied,
+            long startMonotonicMillis) {}
 
     private record ReceivedVote(Response.Reply reply, Vote vote) {}
 
@@ -40,6 +51,8 @@ final class RosterPoll {
     private final Consumer<Result> callback;
     private final long startMonotonicMillis;
     private final long startWallMillis;
+    private final Queue<VoteTally.Ballot> unknownBallots = new ArrayDeque<>();
+    private final Map<VoteTally.Ballot, RosterDownload> downloads = new LinkedHashMap<>();
     private Cancellable request = Cancellable.NONE;
     private boolean responded;
     private boolean majorityReplied;
@@ -105,7 +118,9 @@ final class RosterPoll {
         votes.forEach(this::applyAttachedDelta);
         (ignoreStale ? freshVotes : votes)
                 .forEach(received -> tally.addVote(received.reply().floodfill(), received.vote()));
-        decide(tally.getUnknownBallots().iterator());
+        unknownBallots.addAll(tally.getUnknownBallots());
+        // The first download runs alone, because it brings most pages of the others.
+        decide(1);
     }
 
     private List<ReceivedVote> decodeVotes(Response response) {
@@ -134,25 +149,34 @@ final class RosterPoll {
         }
     }
 
-    /** Downloads the unknown rosters one at a time, until the remaining ones cannot change much. */
-    private void decide(Iterator<VoteTally.Ballot> unknownBallots) {
+    /** Downloads unknown rosters until the remaining ones cannot change much. */
+    private void decide(int maxDownloadCount) {
         VoteTally.Outcome outcome = tally.countVotes();
         if (outcome != null
-                && !isLarge(
+                && isLarge(
                         outcome.undecidedCount(), outcome.accepted().changes().size())) {
-            finish(outcome.accepted());
-        } else if (!unknownBallots.hasNext()) {
-            finish(null);
-        } else {
-            Consumer<@Nullable Roster> continuation = roster -> {
-                if (roster != null) {
-                    tally.addRoster(roster);
-                }
-                decide(unknownBallots);
-            };
-            new RosterDownload(context, unknownBallots.next(), tally.getVoters(), tally.getKnownRosters(), continuation)
-                    .start();
+            outcome = null;
         }
+        if ((outcome != null && outcome.conclusive()) || (unknownBallots.isEmpty() && downloads.isEmpty())) {
+            finish(outcome);
+            return;
+        }
+        while (downloads.size() < maxDownloadCount && !unknownBallots.isEmpty()) {
+            startDownload(unknownBallots.remove());
+        }
+    }
+
+    private void startDownload(VoteTally.Ballot ballot) {
+        RosterDownload download =
+                new RosterDownload(context, ballot, tally.getVoters(), tally.getKnownRosters(), roster -> {
+                    downloads.remove(ballot);
+                    if (roster != null) {
+                        tally.addRoster(roster);
+                    }
+                    decide(MAX_CONCURRENT_DOWNLOADS);
+                });
+        downloads.put(ballot, download);
+        download.start();
     }
 
     /** A new router's roster holds only the founders, so the accepted changes measure the network's size better. */
@@ -160,8 +184,11 @@ final class RosterPoll {
         return changeCount > Math.max(bases.get(0).size(), acceptedCount) / LARGE_CHANGE_DIVISOR;
     }
 
-    private void finish(@Nullable RosterDelta delta) {
+    private void finish(VoteTally.@Nullable Outcome outcome) {
+        downloads.values().forEach(RosterDownload::cancel);
+        RosterDelta delta = outcome == null ? null : outcome.accepted();
         boolean large = delta != null && isLarge(delta.changes().size(), 0);
-        callback.accept(new Result(delta, large, majorityReplied, startMonotonicMillis));
+        boolean conclusive = outcome != null && outcome.conclusive();
+        callback.accept(new Result(delta, large, conclusive, majorityReplied, startMonotonicMillis));
     }
 }

@@ -77,7 +77,17 @@ final class RosterRefresher {
                 ? RosterPoll.Requirement.FRESH_MAJORITY
                 : RosterPoll.Requirement.MAJORITY;
         List<Contact> seeds = context.network().seeds().stream().distinct().toList();
-        startPoll(PeerSample.draw(context, seeds, WIDE_PEER_COUNT), requirement, this::handleResult);
+        startPoll(PeerSample.draw(context, seeds, WIDE_PEER_COUNT), requirement, this::handleSeedResult);
+    }
+
+    /** Where two seeds disagree, the floodfills on which they agree decide before this router is ready. */
+    private void handleSeedResult(RosterPoll.Result result) {
+        if (result.delta() == null || result.conclusive()) {
+            handleResult(result);
+        } else {
+            local.apply(result.delta());
+            pollWidely();
+        }
     }
 
     private void pollWidely() {

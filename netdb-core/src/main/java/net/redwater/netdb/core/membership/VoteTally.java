@@ -19,8 +19,9 @@ final class VoteTally {
     /**
      * @param accepted the changes that more than half of the voters have made
      * @param undecidedCount how many changes have neither such a majority for them nor against them
+     * @param conclusive false if a change is undecided only because of as few opponents as may well be liars
      */
-    record Outcome(RosterDelta accepted, int undecidedCount) {}
+    record Outcome(RosterDelta accepted, int undecidedCount, boolean conclusive) {}
 
     private final MembershipCache cache;
     private final Roster base;
@@ -82,7 +83,7 @@ final class VoteTally {
             if (roster == null) {
                 unknownCount += voteCount;
             } else if (2 * voteCount > voterCount) {
-                return new Outcome(cache.getDelta(base, roster), 0);
+                return new Outcome(cache.getDelta(base, roster), 0, true);
             } else {
                 cache.getDelta(base, roster)
                         .changes()
@@ -92,15 +93,23 @@ final class VoteTally {
         if (2 * unknownCount >= voterCount) {
             return null;
         }
+        return decideChanges(supportCounts, voterCount, unknownCount);
+    }
+
+    private static Outcome decideChanges(
+            Map<RosterDelta.Change, Integer> supportCounts, int voterCount, int unknownCount) {
         List<RosterDelta.Change> accepted = new ArrayList<>();
         int undecidedCount = 0;
+        boolean conclusive = true;
         for (Map.Entry<RosterDelta.Change, Integer> support : supportCounts.entrySet()) {
             if (2 * support.getValue() > voterCount) {
                 accepted.add(support.getKey());
             } else if (2 * (support.getValue() + unknownCount) >= voterCount) {
                 undecidedCount++;
+                int opponentCount = voterCount - unknownCount - support.getValue();
+                conclusive &= opponentCount > Math.max(1, voterCount / 6);
             }
         }
-        return new Outcome(RosterDelta.of(accepted), undecidedCount);
+        return new Outcome(RosterDelta.of(accepted), undecidedCount, conclusive);
     }
 }

@@ -1,0 +1,218 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BootstrapTest {
+    private static final long ESTABLISHMENT_MILLIS = MembershipCluster.PROBATION_MILLIS + 15_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 8, 16})
+    void foundersThatStartOneByOneAreReadySoonAfterTheLast(int founderCount) {
+        MembershipCluster cluster = new MembershipCluster(founderCount);
+        cluster.getNetwork().setDelayMillis(1);
+        for (int index = founderCount - 1; index >= 0; index--) {
+            cluster.advanceTime(8000 / founderCount);
+            cluster.getRouter(index).start();
+        }
+        cluster.waitForAgreement(founderCount, 1200);
+    }
+
+    @Test
+    void newRouterDownloads2500FloodfillsInUnderThreeSeconds() {
+        MembershipCluster cluster = new MembershipCluster(3);
+        cluster.getNetwork().setDelayMillis(100);
+        List<Floodfill> floodfills = new ArrayList<>(cluster.createUnreachableFloodfills(2497));
+        floodfills.addAll(cluster.getDefinition().founders().subList(0, 3));
+        // No two seeds have the same roster, as under churn with clock skew.
+        for (int index = 0; index < 3; index++) {
+            FloodfillTable table = FloodfillTable.of(floodfills.subList(5 * index, floodfills.size()));
+            cluster.getRouter(index).start(membership -> membership.importTable(table, true));
+        }
+
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.waitUntil(joiner.getMembership()::isReady, 3000);
+        assertThat(joiner.getFloodfills()).isEqualTo(cluster.getRouter(1).getFloodfills());
+    }
+
+    @Test
+    void routerWhoseSeedsWereDownJoinsWithoutRestart() {
+        MembershipCluster cluster = new MembershipCluster(3);
+        MembershipRouter joiner = cluster.addRouter().start();
+        cluster.assertThroughout(
+                120_000, router -> assertThat(joiner.getMembership().isReady()).isFalse());
+
+        cluster.getRouters(0, 3).forEach(MembershipRouter::start);
+
+        cluster.waitForAgreement(3, 3000);
+    }
+
+    @Test
+    void routerWhoseSeedsWereCorruptJoinsWithoutRestart() {
+        MembershipCluster cluster = MembershipCluster.start(3, 0);
+        List<MembershipRouter> seeds = cluster.getRouters(0, 3);
+        seeds.forEach(seed -> seed.overrideHandler(
+                request -> request.reply(new byte[] {9, 9}, new byte[50]), MembershipMessage.POLL));
+        MembershipRouter joiner = cluster.addRouter().start();
+        cluster.assertThroughout(
+                30_000, router -> assertThat(joiner.getMembership().isReady()).isFalse());
+
+        seeds.forEach(MembershipRouter::restoreHandler);
+
+        cluster.waitForAgreement(3, 6000);
+    }
+
+    @Test
+    void oneLyingSeedNeitherAddsNorHidesFloodfills() {
+        MembershipCluster cluster = startWithSeedsAsOnlyFounders(8);
+        List<Floodfill> expected = cluster.getRouter(1).getFloodfills();
+        LyingVoter.install(cluster, cluster.getRouter(0), cluster.createUnreachableFloodfills(100));
+
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.waitUntil(joiner::isOperational, 3000);
+        cluster.assertThroughout(
+                90_000, router -> assertThat(router.getFloodfills()).isEqualTo(expected));
+    }
+
+    @Test
+    void lyingSeedCannotHideASingleFloodfillWhileAnotherSeedIsDown() {
+        MembershipCluster cluster = startWithSeedsAsOnlyFounders(30);
+        List<Floodfill> expected = cluster.getRouter(1).getFloodfills();
+        List<Floodfill> incomplete = new ArrayList<>(expected);
+        incomplete.remove(cluster.getRouter(1).findEntry(cluster.getRouter(20)));
+        LyingVoter.install(cluster, cluster.getRouter(0), incomplete);
+        cluster.getRouter(2).crash();
+
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.waitUntil(joiner.getMembership()::isReady, 5000);
+        assertThat(joiner.getFloodfills()).isEqualTo(expected);
+    }
+
+    @Test
+    void newRouterWaitsWhileALyingSeedTiesWithTheOnlyHonestOne() {
+        MembershipCluster cluster = startWithSeedsAsOnlyFounders(8);
+        LyingVoter.install(cluster, cluster.getRouter(0), cluster.createUnreachableFloodfills(10));
+        cluster.getRouter(1).crash();
+
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.assertThroughout(
+                20_000, router -> assertThat(joiner.getMembership().isReady()).isFalse());
+        cluster.getRouter(1).start();
+        cluster.waitForAgreement(8, 10_000);
+    }
+
+    @Test
+    void networkCarriesOnWithAllSeedsGone() {
+        MembershipCluster cluster = MembershipCluster.start(3, 1);
+        MembershipRouter plainRouter = cluster.getRouter(3);
+        IntStream.range(0, 8).forEach(index -> cluster.addRouter().start().optIn());
+        cluster.waitForAgreement(11, ESTABLISHMENT_MILLIS);
+
+        cluster.getRouters(0, 3).forEach(MembershipRouter::crash);
+        cluster.waitForAgreement(8, 130_000);
+        plainRouter.crash();
+        plainRouter.start().optIn();
+
+        cluster.waitForAgreement(8, 2000);
+        cluster.waitForAgreement(9, ESTABLISHMENT_MILLIS);
+    }
+
+    @Test
+    void routerThatWasOfflineForADayRefreshesItsTableBeforeItIsReady() {
+        MembershipCluster cluster = MembershipCluster.start(8, 2);
+        MembershipRouter suspended = cluster.getRouter(8);
+        MembershipRouter stopped = cluster.getRouter(9);
+        suspended.pause();
+        cluster.getRunningRouters().forEach(MembershipRouter::crash);
+        cluster.advanceTime(Duration.ofDays(1).toMillis());
+        // Meanwhile all seeds and most other floodfills have been replaced.
+        List<MembershipRouter> floodfills = new ArrayList<>(cluster.getRouters(5, 8));
+        IntStream.range(0, 7).forEach(index -> floodfills.add(cluster.addRouter()));
+        FloodfillTable table = FloodfillTable.of(floodfills.stream()
+                .map(router -> new Floodfill(router.getContact(), 0))
+                .toList());
+        floodfills.forEach(router -> router.start(membership -> membership.importTable(table, true)));
+        cluster.waitForAgreement(10, 2000);
+
+        suspended.resume();
+        stopped.start();
+
+        assertThat(suspended.getMembership().isReady()).isFalse();
+        assertThat(stopped.getMembership().isReady()).isFalse();
+        cluster.waitForAgreement(10, 4000);
+    }
+
+    @Test
+    void routersCompleteAnImportedShareBeforeTheyAreReady() {
+        MembershipCluster cluster = new MembershipCluster(20);
+        List<Floodfill> founders = cluster.getDefinition().founders();
+        for (int index = 0; index < 20; index++) {
+            boolean seed = index < 3;
+            FloodfillTable table = FloodfillTable.of(seed ? founders : founders.subList(10, 15));
+            Membership membership = cluster.getRouter(index)
+                    .start(unstarted -> unstarted.importTable(table, seed))
+                    .getMembership();
+            membership.addListener(() -> assertThat(
+                            !membership.isReady() || membership.getTable().size() == 20)
+                    .isTrue());
+        }
+
+        cluster.waitForAgreement(20, 4000);
+
+        assertThat(cluster.getRunningRouters())
+                .allMatch(router -> router.getMembership().getWriteTables().size() == 1);
+    }
+
+    @Test
+    void routerWithCorruptStoredStateStartsFromTheSeeds() {
+        MembershipCluster cluster = MembershipCluster.start(5, 0);
+        cluster.getRouter(4).crash();
+        cluster.waitForAgreement(4, 90_000);
+        cluster.advanceTime(5000);
+        MembershipRouter router = cluster.getRouter(3);
+        router.crash();
+        assertThat(router.getStoredRows()).hasSize(3);
+        router.getStoredRows().replaceAll((key, value) -> Arrays.copyOf(value, value.length - 1));
+
+        router.start();
+
+        cluster.waitForAgreement(4, 2000);
+    }
+
+    @Test
+    void routersOfOneHostShareTheirTables() {
+        MembershipCluster cluster = MembershipCluster.start(8, 8);
+        cluster.getRouter(7).crash();
+        cluster.waitForAgreement(7, 110_000);
+        cluster.addRouter().start();
+        cluster.waitForAgreement(7, 2000);
+
+        FloodfillTable expected = cluster.getRouter(0).getMembership().getTable();
+        cluster.getRunningRouters()
+                .forEach(router -> assertThat(router.getMembership().getTable()).isSameAs(expected));
+    }
+
+    private static MembershipCluster startWithSeedsAsOnlyFounders(int floodfillCount) {
+        MembershipCluster cluster = MembershipCluster.start(3, floodfillCount - 3);
+        List<Floodfill> others = cluster.getRouters(3, floodfillCount).stream()
+                .map(router -> new Floodfill(router.getContact(), 0))
+                .toList();
+        cluster.getRunningRouters().forEach(router -> router.getMembership().importFloodfills(others, 0));
+        cluster.advanceTime(10_000);
+        return cluster;
+    }
+}

@@ -1,0 +1,128 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DepartureTest {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6, 7, 8, 40})
+    void silentFloodfillIsRemovedAfterAboutAMinute(int founderCount) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 2);
+
+        cluster.getRouter(1).crash();
+
+        assertTableSizeThroughout(cluster, 60_000, founderCount);
+        cluster.waitForAgreement(founderCount - 1, 45_000);
+        assertThat(cluster.getRouter(founderCount).getMembership().getWriteTables())
+                .extracting(FloodfillTable::size)
+                .containsExactly(founderCount, founderCount - 1);
+    }
+
+    @Test
+    void floodfillThatOptsOutIsRemoved() {
+        MembershipCluster cluster = MembershipCluster.start(5, 0);
+        Membership membership = cluster.getRouter(4).getMembership();
+
+        membership.optOut();
+
+        cluster.waitForAgreement(4, 105_000);
+        assertTableSizeThroughout(cluster, 120_000, 4);
+        assertThat(membership.getState()).isEqualTo(FloodfillState.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void tableNeverShrinksBelowThreeMembers(int founderCount) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 1);
+
+        cluster.getRouters(2, founderCount).forEach(MembershipRouter::crash);
+
+        assertTableSizeThroughout(cluster, 2 * MembershipCluster.LIFETIME_MILLIS, founderCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8, 50})
+    void evenSplitThatOutlastsTheRemovalTimeoutRemovesNoOne(int founderCount) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 2);
+
+        cluster.partition(cluster.getRouters(0, founderCount / 2));
+        assertTableSizeThroughout(cluster, 70_000, founderCount);
+        cluster.getRouter(0).crash();
+        cluster.getRouter(0).start();
+        assertTableSizeThroughout(cluster, 80_000, founderCount);
+        cluster.healPartition();
+
+        cluster.waitForAgreement(founderCount, 3000);
+        assertTableSizeThroughout(cluster, 80_000, founderCount);
+    }
+
+    @Test
+    void minorityRemovesNoOneAndReturnsWithItsAges() {
+        MembershipCluster cluster = MembershipCluster.start(14, 2);
+        List<Floodfill> expected = cluster.getRouter(0).getFloodfills();
+        List<MembershipRouter> minority = cluster.getRouters(0, 4);
+
+        cluster.partition(minority);
+        cluster.advanceTime(120_000);
+
+        assertThat(cluster.getRouters(4, 16))
+                .allMatch(router -> router.getFloodfills().size() == 10);
+        assertThat(minority)
+                .allMatch(router -> router.getFloodfills().equals(expected)
+                        && !router.getMembership().isReady());
+        cluster.healPartition();
+        cluster.waitForAgreement(10, 3000);
+        cluster.waitForAgreement(14, 80_000);
+        assertThat(cluster.getRouter(15).getFloodfills()).isEqualTo(expected);
+    }
+
+    @Test
+    void lastingLossOfMostFloodfillsIsCleanedUpAfterTheRecordLifetime() {
+        MembershipCluster cluster = MembershipCluster.start(12, 2);
+
+        cluster.getRouters(0, 8).forEach(MembershipRouter::crash);
+
+        assertTableSizeThroughout(cluster, MembershipCluster.LIFETIME_MILLIS, 12);
+        cluster.waitForAgreement(4, 150_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void sidesThatHaveRemovedEachOtherMergeAgain(int sideSize) {
+        MembershipCluster cluster = MembershipCluster.start(10, 1);
+        List<Floodfill> expected = cluster.getRouter(0).getFloodfills();
+        cluster.partition(cluster.getRouters(10 - sideSize, 11));
+        cluster.waitUntilAll(
+                router -> router.isOperational() && router.getFloodfills().size() < 10, 450_000);
+
+        cluster.healPartition();
+
+        cluster.waitForAgreement(10, 300_000);
+        assertThat(cluster.getRouter(10).getFloodfills()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {58, 62, 66, 70})
+    void floodfillsAgreeOnAMemberThatReturnsJustAsItIsRemoved(int outageSeconds) {
+        MembershipCluster cluster = MembershipCluster.start(12, 2);
+        cluster.partition(List.of(cluster.getRouter(5)));
+        cluster.advanceTime(outageSeconds * 1000L);
+
+        cluster.healPartition();
+        cluster.advanceTime(110_000);
+
+        cluster.waitForAgreement(12, 0);
+    }
+
+    private static void assertTableSizeThroughout(MembershipCluster cluster, long durationMillis, int expectedSize) {
+        cluster.assertThroughout(
+                durationMillis,
+                router -> assertThat(router.getFloodfills().size()).isEqualTo(expectedSize));
+    }
+}

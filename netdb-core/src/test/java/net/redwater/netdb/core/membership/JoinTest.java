@@ -1,0 +1,179 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import org.junit.jupiter.api.Test;
+
+class JoinTest {
+    private static final long ESTABLISHMENT_MILLIS = MembershipCluster.PROBATION_MILLIS + 15_000;
+
+    private final MembershipCluster cluster = MembershipCluster.start(8, 3);
+    private final MembershipRouter observer = cluster.getRouter(8);
+
+    @Test
+    void candidateIsInNoTableUntilItsProbationEnds() {
+        MembershipRouter candidate = cluster.addRouter().start().optIn();
+
+        cluster.assertThroughout(
+                MembershipCluster.PROBATION_MILLIS,
+                router -> assertThat(router.findEntry(candidate)).isNull());
+
+        MembershipStatus status = candidate.getMembership().getStatus();
+        assertThat(status.state()).isEqualTo(FloodfillState.CANDIDATE);
+        assertThat(status.probationLeftMillis()).isBetween(1L, 11_000L);
+        assertThat(observer.getMembership().getStatus().candidatePositions())
+                .containsExactly(candidate.getContact().getPosition());
+        cluster.waitForAgreement(9, status.probationLeftMillis());
+        assertThat(candidate.getMembership().getState()).isEqualTo(FloodfillState.ESTABLISHED);
+    }
+
+    @Test
+    void everyReadersTableIsAmongEveryWritersTablesDespiteClockSkew() {
+        List<MembershipRouter> routers = cluster.getRunningRouters();
+        for (int index = 0; index < routers.size(); index++) {
+            routers.get(index).getHost().setClockOffsetMillis((index % 5 - 2) * 10_000L);
+        }
+        cluster.addRouter().start().optIn();
+        cluster.advanceTime(15_000);
+        cluster.addRouter().start().optIn();
+
+        cluster.assertThroughout(
+                ESTABLISHMENT_MILLIS + 90_000,
+                writer -> routers.forEach(
+                        reader -> assertThat(writer.getMembership().getWriteTables())
+                                .contains(reader.getMembership().getTable())));
+
+        cluster.waitForAgreement(10, 0);
+        assertThat(observer.getMembership().getWriteTables()).hasSize(1);
+    }
+
+    @Test
+    void joinersAgreeOnAges() {
+        long optInMillis = cluster.getWallMillis();
+        MembershipRouter first = cluster.getRouter(9).optIn();
+        cluster.advanceTime(100_000);
+        MembershipRouter second = cluster.getRouter(10).optIn();
+        cluster.waitForAgreement(10, ESTABLISHMENT_MILLIS);
+
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.waitForAgreement(10, 2000);
+        assertThat(joiner.findEntry(first).optInTimeMillis()).isEqualTo(optInMillis);
+        assertThat(joiner.findEntry(second).optInTimeMillis()).isEqualTo(optInMillis + 100_000);
+    }
+
+    @Test
+    void probationSurvivesARestartOfEveryRouter() {
+        long optInMillis = cluster.getWallMillis();
+        MembershipRouter candidate = cluster.getRouter(9).optIn();
+        cluster.advanceTime(40_000);
+        List<MembershipRouter> routers = cluster.getRunningRouters();
+        routers.forEach(MembershipRouter::crash);
+        cluster.advanceTime(600_000);
+
+        routers.forEach(MembershipRouter::start);
+
+        cluster.waitForAgreement(9, 80_000);
+        assertThat(observer.findEntry(candidate).optInTimeMillis()).isEqualTo(optInMillis);
+    }
+
+    @Test
+    void addressChangeKeepsTheAgeAndTheMembership() {
+        MembershipRouter floodfill = establishFloodfill();
+        long optInMillis = observer.findEntry(floodfill).optInTimeMillis();
+
+        floodfill.moveToNewHost();
+        cluster.advanceTime(10_000);
+        floodfill.start().optIn();
+
+        cluster.assertThroughout(
+                120_000, router -> assertThat(router.findEntry(floodfill)).isNotNull());
+        cluster.waitForAgreement(9, 0);
+        assertThat(observer.findEntry(floodfill)).isEqualTo(new Floodfill(floodfill.getContact(), optInMillis));
+    }
+
+    @Test
+    void restartWithAnEmptyDiskKeepsTheAge() {
+        MembershipRouter floodfill = establishFloodfill();
+        Floodfill expected = observer.findEntry(floodfill);
+        floodfill.crash();
+        floodfill.getHost().getStorage().eraseTables();
+        cluster.advanceTime(40_000);
+
+        floodfill.start().optIn();
+
+        cluster.waitForAgreement(9, 2000);
+        cluster.assertThroughout(
+                120_000, router -> assertThat(router.findEntry(floodfill)).isEqualTo(expected));
+    }
+
+    @Test
+    void removedFloodfillReturnsWithItsAgeAfterOneViewLag() {
+        MembershipRouter floodfill = establishFloodfill();
+        Floodfill expected = observer.findEntry(floodfill);
+        floodfill.crash();
+        cluster.waitForAgreement(8, 110_000);
+
+        floodfill.start();
+
+        cluster.waitForAgreement(8, 2000);
+        cluster.assertThroughout(
+                MembershipView.MAX_VIEW_LAG_MILLIS,
+                router -> assertThat(router.findEntry(floodfill)).isNull());
+        cluster.waitForAgreement(9, 16_000);
+        assertThat(observer.findEntry(floodfill)).isEqualTo(expected);
+    }
+
+    @Test
+    void candidateWhoseAnnouncementNeverArrivedStartsANewProbation() {
+        MembershipRouter candidate = cluster.getRouter(9);
+        cluster.partition(List.of(candidate));
+        candidate.optIn();
+        cluster.advanceTime(200_000);
+        long healMillis = cluster.getWallMillis();
+
+        cluster.healPartition();
+
+        cluster.waitForAgreement(9, ESTABLISHMENT_MILLIS + 70_000);
+        assertThat(observer.findEntry(candidate).optInTimeMillis()).isGreaterThan(healMillis);
+    }
+
+    @Test
+    void candidateThatQuitsIsNeverListed() {
+        MembershipRouter candidate = cluster.getRouter(9).optIn();
+        cluster.advanceTime(30_000);
+
+        candidate.crash();
+
+        cluster.assertThroughout(
+                ESTABLISHMENT_MILLIS,
+                router -> assertThat(router.getMembership().getWriteTables()).hasSize(1));
+    }
+
+    @Test
+    void importedFloodfillsStayEstablished() {
+        List<MembershipRouter> sybils = cluster.getRouters(9, 11);
+        List<Floodfill> entries = sybils.stream()
+                .map(sybil -> new Floodfill(sybil.getContact(), 1000))
+                .toList();
+
+        cluster.getRunningRouters()
+                .forEach(router -> router.getMembership().importFloodfills(entries, cluster.getWallMillis()));
+
+        assertThat(observer.getMembership().getWriteTables())
+                .extracting(FloodfillTable::size)
+                .containsExactly(8, 10);
+        cluster.assertThroughout(
+                120_000, router -> assertThat(router.getFloodfills()).containsAll(entries));
+        assertThat(sybils).allMatch(sybil -> sybil.getMembership().getState() == FloodfillState.ESTABLISHED);
+    }
+
+    private MembershipRouter establishFloodfill() {
+        MembershipRouter floodfill = cluster.getRouter(9).optIn();
+        cluster.waitForAgreement(9, ESTABLISHMENT_MILLIS);
+        return floodfill;
+    }
+}

@@ -1,0 +1,41 @@
+package net.redwater.netdb.core.membership;
+
+import java.util.List;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.RequestType;
+
+/** Votes for a false roster, claims that it is fresh, and serves its manifest and pages. */
+final class LyingVoter implements RequestHandler {
+    private final MembershipCluster cluster;
+    private final Roster roster;
+
+    private LyingVoter(MembershipCluster cluster, List<Floodfill> floodfills) {
+        this.cluster = cluster;
+        roster = new MembershipCache().getTrustedRoster(cluster.getNetwork().getCrypto(), floodfills);
+    }
+
+    static void install(MembershipCluster cluster, MembershipRouter router, List<Floodfill> floodfills) {
+        router.overrideHandler(
+                new LyingVoter(cluster, floodfills),
+                MembershipMessage.POLL,
+                MembershipMessage.GET_MANIFEST,
+                MembershipMessage.GET_PAGE);
+    }
+
+    @Override
+    public void handleRequest(IncomingRequest request) {
+        ByteReader reader = RequestType.createReader(request.getPayload());
+        switch (MembershipMessage.read(reader)) {
+            case POLL ->
+                request.reply(
+                        new Vote(true, cluster.getWallMillis(), roster.getDigest(), roster.getPageCount(), 0).encode(),
+                        null);
+            case GET_MANIFEST -> request.reply(MembershipMessage.EMPTY_PAYLOAD, roster.getManifest());
+            default ->
+                request.reply(MembershipMessage.EMPTY_PAYLOAD, Roster.findPage(List.of(roster), Digest.read(reader)));
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+class MembershipFormatTest {
+    private static final CryptoSuite CRYPTO = new StandardCryptoSuite();
+    private static final List<Consumer<byte[]>> PARSERS = List.of(
+            Roster::decodeMembers,
+            RosterDelta::decode,
+            Vote::decode,
+            ProbeReply::decode,
+            Gossip::decode,
+            bytes -> Announcement.decode(CRYPTO, bytes),
+            bytes -> Announcement.decodeList(CRYPTO, bytes));
+
+    private final MembershipCluster cluster = MembershipCluster.start(3, 1);
+
+    @Provide
+    Arbitrary<Roster> rosters() {
+        // Few distinct positions, so that two rosters share some entries and differ in others.
+        return Arbitraries.integers().between(0, 600).list().ofMaxSize(400).map(MembershipFormatTest::createRoster);
+    }
+
+    @Property(seed = "1", tries = 50)
+    void rosterSurvivesEncodingInPagesThatFitAnAttachment(@ForAll("rosters") Roster roster) {
+        ByteReader manifest = new ByteReader(roster.getManifest());
+        ByteWriter pages = new ByteWriter();
+        while (manifest.getRemaining() > 0) {
+            byte[] page = Roster.findPage(List.of(roster), Digest.read(manifest));
+            assertThat(page).hasSizeBetween(1, Request.MAX_BLOB_BYTES);
+            pages.writeBytes(page);
+        }
+
+        assertThat(pages.toByteArray()).isEqualTo(roster.encode());
+        assertThat(Roster.decodeMembers(roster.encode())).isEqualTo(roster.getMembers());
+    }
+
+    @Property(seed = "2", tries = 100)
+    void encodedDeltaLeadsFromOneRosterToTheOther(@ForAll("rosters") Roster source, @ForAll("rosters") Roster target) {
+        RosterDelta delta =
+                RosterDelta.decode(RosterDelta.compute(source, target).encode());
+
+        assertThat(delta.applyTo(source, UnaryOperator.identity())).isEqualTo(target.getMembers());
+    }
+
+    @Property(seed = "3", tries = 100)
+    void smallMessagesSurviveEncoding(
+            @ForAll boolean flag, @ForAll long first, @ForAll long second, @ForAll int millis) {
+        Vote vote = new Vote(flag, millis, new Digest(first, second), Math.floorMod(first, Roster.MAX_PAGE_COUNT), 2);
+        ProbeReply reply = new ProbeReply(flag, first, second);
+        Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis)));
+
+        assertThat(Vote.decode(vote.encode())).isEqualTo(vote);
+        assertThat(ProbeReply.decode(reply.encode())).isEqualTo(reply);
+        assertThat(Gossip.decode(gossip.encode())).isEqualTo(gossip);
+    }
+
+    @Property(seed = "4", tries = 200)
+    void announcementIsAuthenticOnlyUnchangedAndInItsNetwork(@ForAll @IntRange(max = 194) int changedIndex) {
+        RouterIdentity identity = RouterIdentity.derive(CRYPTO, new byte[CryptoSuite.KEY_BYTES]);
+        Member member = new Member(new Floodfill(Contact.of(identity, new Endpoint(1, 2, 3)), 4), 5);
+        byte[] encoding = Announcement.sign(CRYPTO, 7, identity, member).encoding();
+        Announcement decoded = Announcement.decode(CRYPTO, encoding.clone());
+        assertThat(decoded.member()).isEqualTo(member);
+        assertThat(decoded.isAuthentic(CRYPTO, 7)).isTrue();
+        assertThat(decoded.isAuthentic(CRYPTO, 8)).isFalse();
+
+        encoding[changedIndex] ^= 1;
+
+        assertReturnsOrIsMalformed(
+                () -> assertThat(Announcement.decode(CRYPTO, encoding).isAuthentic(CRYPTO, 7))
+                        .isFalse());
+    }
+
+    @Property(seed = "5", tries = 500)
+    void parsersThrowOnlyMalformedMessageException(@ForAll byte[] bytes) {
+        PARSERS.forEach(parser -> assertReturnsOrIsMalformed(() -> parser.accept(bytes)));
+    }
+
+    @Property(seed = "6", tries = 500)
+    void arbitraryRequestsLeaveAFloodfillOperational(@ForAll MembershipMessage type, @ForAll byte[] body) {
+        MembershipRouter floodfill = cluster.getRouter(0);
+        byte[] payload = type.createWriter().writeBytes(body).toByteArray();
+
+        cluster.getRouter(3)
+                .getChannel()
+                .send(Request.createSingle(floodfill.getContact(), payload, 200), response -> {});
+        cluster.advanceTime(200);
+
+        assertThat(floodfill.isOperational()).isTrue();
+        assertThat(floodfill.getFloodfills()).hasSize(3);
+    }
+
+    private static void assertReturnsOrIsMalformed(Runnable action) {
+        Throwable thrown = catchThrowable(action::run);
+        if (thrown != null) {
+            assertThat(thrown).isInstanceOf(MalformedMessageException.class);
+        }
+    }
+
+    /** Two consecutive values give the same position, once with an IPv4 and once with an IPv6 address. */
+    private static Roster createRoster(List<Integer> values) {
+        Map<Long, Member> members = new TreeMap<>(Long::compareUnsigned);
+        for (int value : values) {
+            RecordKey key = new RecordKey(new SplittableRandom(value / 2).nextLong(), 0, 0, 0);
+            Endpoint endpoint = value % 2 == 0 ? Endpoint.ofIpv4(value, 1) : new Endpoint(value, value, 1);
+            members.put(
+                    key.getPosition(),
+                    new Member(new Floodfill(new Contact(key, key.toByteArray(), endpoint), value), value));
+        }
+        return new Roster(CRYPTO, List.copyOf(members.values()));
+    }
+}
