@@ -24,7 +24,7 @@ public record ServiceRecord(List<EntryPoint> entryPoints, Map<String, String> op
     }
 
     /** Parses the plaintext of a record that is within the size limit and expires at {@code recordExpiryMillis}. */
-    static ServiceRecord decode(byte[] plaintext, long recordExpiryMillis) {
+    public static ServiceRecord decode(byte[] plaintext, long recordExpiryMillis) {
         ByteReader reader = new ByteReader(plaintext);
         List<EntryPoint> entryPoints = new ArrayList<>();
         for (int count = reader.readBoundedU8("entry point count", MAX_ENTRY_POINTS); count > 0; count--) {

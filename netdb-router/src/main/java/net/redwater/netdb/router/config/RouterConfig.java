@@ -4,6 +4,7 @@ import java.util.Optional;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /**
@@ -35,6 +36,29 @@ public record RouterConfig(
     /** Returns a builder that starts from the defaults. */
     public static Builder builder() {
         return new Builder();
+    }
+
+    /**
+     * Returns the address to bind in {@code network}, whose IP version is that of its founders.
+     *
+     * @throws IllegalArgumentException if a configured UDP address has the other IP version
+     */
+    public Endpoint resolveUdpListen(NetworkDefinition network) {
+        boolean ipv4 = network.founders().stream()
+                .allMatch(founder -> founder.contact().endpoint().isIpv4());
+        udpAdvertise.ifPresent(endpoint -> requireIpVersion("udp_advertise", endpoint, ipv4));
+        if (udpListen.toSocketAddress().getAddress().isAnyLocalAddress()) {
+            return ipv4 ? Endpoint.ofIpv4(0, udpListen.port()) : new Endpoint(0, 0, udpListen.port());
+        }
+        requireIpVersion("udp_listen", udpListen, ipv4);
+        return udpListen;
+    }
+
+    private static void requireIpVersion(String name, Endpoint endpoint, boolean ipv4) {
+        if (endpoint.isIpv4() != ipv4) {
+            throw new IllegalArgumentException(
+                    name + " is " + endpoint + ", but the network uses " + (ipv4 ? "IPv4" : "IPv6"));
+        }
     }
 
     private static void requireAtLeast(String name, int value, int min) {

@@ -18,6 +18,8 @@ import net.redwater.netdb.core.wire.Endpoint;
  */
 public final class UdpSocket implements Transport, AutoCloseable {
     private static final int MAX_SEND_BATCH_SIZE = 64;
+    private static final int IPV4_HEADER_BYTES = 28;
+    private static final int IPV6_HEADER_BYTES = 48;
 
     private final DatagramChannel channel;
     private final Endpoint localEndpoint;
@@ -26,6 +28,10 @@ public final class UdpSocket implements Transport, AutoCloseable {
     private volatile BiConsumer<Endpoint, byte[]> receiver = (source, datagram) -> {};
     private boolean reading;
     private int unflushedCount;
+    private long sentBytes;
+    private long sentDatagrams;
+    private long receivedBytes;
+    private long receivedDatagrams;
     private long errorCount;
 
     UdpSocket(DatagramChannel channel, Consumer<Throwable> errorHandler) {
@@ -44,9 +50,15 @@ public final class UdpSocket implements Transport, AutoCloseable {
         this.receiver = receiver;
     }
 
-    /** Counts datagrams lost to a full send queue or a socket error. Must be called on the loop. */
-    public long getErrorCount() {
-        return errorCount;
+    /** Must be called on the loop. */
+    public TrafficCounts getTraffic() {
+        int headerBytes = localEndpoint.isIpv4() ? IPV4_HEADER_BYTES : IPV6_HEADER_BYTES;
+        return new TrafficCounts(
+                sentBytes + sentDatagrams * headerBytes,
+                sentDatagrams,
+                receivedBytes + receivedDatagrams * headerBytes,
+                receivedDatagrams,
+                errorCount);
     }
 
     /** Must be called on the loop. */
@@ -59,6 +71,8 @@ public final class UdpSocket implements Transport, AutoCloseable {
         }
         ByteBuf content = channel.alloc().directBuffer(datagram.length).writeBytes(datagram);
         channel.write(new DatagramPacket(content, destination.toSocketAddress()), channel.voidPromise());
+        sentBytes += datagram.length;
+        sentDatagrams++;
         unflushedCount++;
         if (unflushedCount == MAX_SEND_BATCH_SIZE) {
             flushDatagrams();
@@ -86,6 +100,8 @@ public final class UdpSocket implements Transport, AutoCloseable {
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
             reading = true;
+            receivedBytes += packet.content().readableBytes();
+            receivedDatagrams++;
             if (packet.content().readableBytes() <= Transport.MAX_DATAGRAM_BYTES && channel.isOpen()) {
                 receiver.accept(Endpoint.of(packet.sender()), ByteBufUtil.getBytes(packet.content()));
             }

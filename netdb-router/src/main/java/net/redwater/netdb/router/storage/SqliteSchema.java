@@ -28,6 +28,7 @@ final class SqliteSchema {
         config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
         config.enableFullSync(true); // On macOS a plain fsync leaves data in the drive's cache.
         config.setGetGeneratedKeys(false); // Otherwise the driver runs a query after each insert.
+        config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true"); // Overwrites deleted service keys.
         Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
         try (Statement statement = connection.createStatement()) {
             int version = readVersion(statement);

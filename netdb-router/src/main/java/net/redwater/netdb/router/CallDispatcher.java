@@ -1,0 +1,114 @@
+package net.redwater.netdb.router;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Carries API calls to the router's loop and their results to callback threads. Every future completes. */
+final class CallDispatcher {
+    static final int MAX_PENDING_CALL_COUNT = 16_384;
+
+    private static final int CALLBACK_THREAD_COUNT = 8;
+    private static final Failure CLOSED = new Failure.Unavailable("the router is closed");
+    private static final Failure OVERLOADED =
+            new Failure.Busy(Duration.ofSeconds(1), "the router has " + MAX_PENDING_CALL_COUNT + " calls in progress");
+
+    private final Executor loop;
+
+    /** Starts threads on demand, and adds one while a callback joins another future, so that cannot deadlock. */
+    private final ForkJoinPool callbackPool =
+            new ForkJoinPool(CALLBACK_THREAD_COUNT, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+
+    private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    CallDispatcher(Executor loop) {
+        this.loop = loop;
+    }
+
+    /**
+     * Runs {@code operation} on the loop, passing it the callback for its result. Only the first result counts.
+     *
+     * @param failureMapper gives the result if the router is closed or overloaded
+     */
+    <T> CompletableFuture<T> submitOperation(Consumer<Consumer<T>> operation, Function<Failure, T> failureMapper) {
+        Call<T> call = new Call<>(failureMapper);
+        // Registered before the flag is read, so that either this method or close() sees the call.
+        pendingCalls.add(call);
+        if (closed) {
+            call.fail(CLOSED);
+        } else if (pendingCalls.size() > MAX_PENDING_CALL_COUNT) {
+            call.fail(OVERLOADED);
+        } else {
+            loop.execute(() -> call.start(operation));
+        }
+        return call.future;
+    }
+
+    CompletableFuture<PublishResult> submitPublish(Consumer<Consumer<PublishResult>> operation) {
+        return submitOperation(operation, failure -> failure);
+    }
+
+    /** Evaluates {@code query} on the loop. The future fails with {@link IllegalStateException} if that cannot be done. */
+    <T> CompletableFuture<T> submitQuery(Supplier<T> query) {
+        return submitOperation(callback -> callback.accept(query.get()), failure -> {
+            throw new IllegalStateException(failure.message());
+        });
+    }
+
+    void runOnLoop(Runnable task) {
+        loop.execute(task);
+    }
+
+    void runCallback(Runnable callback) {
+        try {
+            callbackPool.execute(callback);
+        } catch (RejectedExecutionException poolClosed) {
+            // The loop stops before the pool does, so this is an application's thread.
+            callback.run();
+        }
+    }
+
+    /** Fails the calls in progress and all later ones. The loop must have stopped. */
+    void close() {
+        closed = true;
+        pendingCalls.forEach(call -> call.fail(CLOSED));
+        callbackPool.shutdown();
+    }
+
+    private final class Call<T> {
+        private final CompletableFuture<T> future = new CompletableFuture<>();
+        private final Function<Failure, T> failureMapper;
+
+        Call(Function<Failure, T> failureMapper) {
+            this.failureMapper = failureMapper;
+        }
+
+        void start(Consumer<Consumer<T>> operation) {
+            try {
+                operation.accept(result -> complete(() -> result));
+            } catch (RuntimeException e) {
+                complete(() -> {
+                    throw e;
+                });
+            }
+        }
+
+        void fail(Failure failure) {
+            complete(() -> failureMapper.apply(failure));
+        }
+
+        private void complete(Supplier<T> resultSupplier) {
+            if (pendingCalls.remove(this)) {
+                var unused = future.completeAsync(resultSupplier, CallDispatcher.this::runCallback);
+            }
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package net.redwater.netdb.router;
+
+import java.time.Duration;
+
+/** A lookup or publish without a trustworthy result. A failed publish may still have reached some replicas. */
+public sealed interface Failure extends LookupResult, PublishResult {
+    /** Describes the cause for an operator. It names no key or address, so it can be logged. */
+    String message();
+
+    /** The replicas or this router are overloaded; try again after {@code retryAfter}. */
+    record Busy(Duration retryAfter, String message) implements Failure {}
+
+    /** Too few replicas were reached in time, or the router was closed. */
+    record Unavailable(String message) implements Failure {}
+
+    /** The record or the request was refused, and repeating it unchanged will not help. */
+    record Rejected(String message) implements Failure {}
+}

@@ -1,0 +1,46 @@
+package net.redwater.netdb.router;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import net.redwater.netdb.core.record.ServiceRecord;
+
+/**
+ * A service record that the router republishes until it is withdrawn, this handle is closed, or the router stops. To
+ * outlast restarts, use the {@link ServiceRegistry} instead.
+ */
+public final class Publication implements AutoCloseable {
+    private final CallDispatcher dispatcher;
+    private final ServicePublisher publisher;
+    private final CompletableFuture<PublishResult> firstResult;
+
+    Publication(CallDispatcher dispatcher, ServicePublisher publisher, ServiceRecord record) {
+        this.dispatcher = dispatcher;
+        this.publisher = publisher;
+        this.firstResult = update(record);
+    }
+
+    /** Returns the result of the first publish. If the network failed it, the router keeps retrying. */
+    public CompletableFuture<PublishResult> getFirstResult() {
+        return firstResult;
+    }
+
+    /** Publishes {@code record} now as a newer version, and republishes it from then on. */
+    public CompletableFuture<PublishResult> update(ServiceRecord record) {
+        Objects.requireNonNull(record, "record");
+        return dispatcher.submitPublish(callback -> publisher.keepAlive(record, callback));
+    }
+
+    /**
+     * Stops republishing and publishes a version that lookups report as not found. It is attempted once, for up to 10 s.
+     * The handle stays open: it can withdraw again, or resume with {@link #update}.
+     */
+    public CompletableFuture<PublishResult> withdraw() {
+        return dispatcher.submitPublish(publisher::withdraw);
+    }
+
+    /** Stops republishing and releases the tunnels. The last saved version can be found until it expires. */
+    @Override
+    public void close() {
+        dispatcher.runOnLoop(publisher::close);
+    }
+}

@@ -1,0 +1,15 @@
+package net.redwater.netdb.router;
+
+import java.time.Instant;
+
+/** Receives the events of one {@link Publication}, in order and one at a time, on a callback thread. */
+public interface PublicationObserver {
+    /** Ignores every event. */
+    PublicationObserver NONE = new PublicationObserver() {};
+
+    /** Receives the result of every publish, automatic or not. Failures are retried without the caller's help. */
+    default void handleResult(PublishResult result) {}
+
+    /** Warns that republishing is overdue, and that lookups will find nothing from {@code expiresAt} on. */
+    default void handleLapseWarning(Instant expiresAt) {}
+}

@@ -1,0 +1,78 @@
+package net.redwater.netdb.router;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Scheduler;
+
+/**
+ * The core publisher of each service, used only on the loop. A service has at most one owner that republishes it, since
+ * two would keep superseding each other's records.
+ */
+final class PublisherTable {
+    static final int MAX_SERVICE_COUNT = 256;
+
+    /** After a single publish the tunnels are kept this long, in case another follows. */
+    private static final long IDLE_TIMEOUT_MILLIS = 30_000;
+
+    private final Function<ServiceIdentity, Publisher> publisherFactory;
+    private final Scheduler scheduler;
+    private final Map<RecordKey, Publisher> ownedPublishers = new HashMap<>();
+    private final Map<RecordKey, IdlePublisher> idlePublishers = new HashMap<>();
+
+    private record IdlePublisher(Publisher publisher, Cancellable idleTimer) {}
+
+    PublisherTable(Function<ServiceIdentity, Publisher> publisherFactory, Scheduler scheduler) {
+        this.publisherFactory = publisherFactory;
+        this.scheduler = scheduler;
+    }
+
+    /** Returns why {@code service} cannot be acquired now, if it cannot. */
+    Optional<Failure> findConflict(ServiceIdentity service) {
+        RecordKey key = service.address().key();
+        if (ownedPublishers.containsKey(key)) {
+            return Optional.of(new Failure.Rejected(
+                    "this router already republishes the service; update or end that publication or registration"));
+        }
+        if (!idlePublishers.containsKey(key) && ownedPublishers.size() + idlePublishers.size() >= MAX_SERVICE_COUNT) {
+            return Optional.of(new Failure.Busy(
+                    Duration.ofMillis(IDLE_TIMEOUT_MILLIS),
+                    "this router already publishes " + MAX_SERVICE_COUNT + " services"));
+        }
+        return Optional.empty();
+    }
+
+    /** Makes the caller the owner of a service without a {@link #findConflict conflict}. */
+    Publisher acquirePublisher(ServiceIdentity service) {
+        IdlePublisher idle = idlePublishers.remove(service.address().key());
+        if (idle != null) {
+            idle.idleTimer().cancel();
+        }
+        Publisher publisher = idle == null ? publisherFactory.apply(service) : idle.publisher();
+        ownedPublishers.put(service.address().key(), publisher);
+        return publisher;
+    }
+
+    /** Ends the ownership of a publisher that does not republish, and keeps it for reuse. */
+    void releasePublisher(ServiceIdentity service) {
+        RecordKey key = service.address().key();
+        Publisher publisher = Objects.requireNonNull(ownedPublishers.remove(key));
+        Cancellable idleTimer = scheduler.schedule(IDLE_TIMEOUT_MILLIS, () -> {
+            idlePublishers.remove(key);
+            publisher.close();
+        });
+        idlePublishers.put(key, new IdlePublisher(publisher, idleTimer));
+    }
+
+    /** Ends the ownership of a publisher and its republishing. */
+    void closePublisher(ServiceIdentity service) {
+        Objects.requireNonNull(ownedPublishers.remove(service.address().key())).close();
+    }
+}

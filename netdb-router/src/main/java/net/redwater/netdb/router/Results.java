@@ -1,0 +1,41 @@
+package net.redwater.netdb.router;
+
+import java.time.Duration;
+import java.time.Instant;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.RecordHeader;
+
+/** Converts the core's results to the API's. */
+final class Results {
+    private Results() {}
+
+    static LookupResult toLookupResult(OperationResult result) {
+        if (result instanceof OperationResult.Found found) {
+            RecordHeader header = found.record().getHeader();
+            return new LookupResult.Found(
+                    found.confirmed(), header.version(), Instant.ofEpochMilli(header.expiresAtMillis()), found.body());
+        }
+        return result instanceof OperationResult.NotFound notFound
+                ? new LookupResult.NotFound(notFound.confirmed())
+                : toFailure(result);
+    }
+
+    static PublishResult toPublishResult(OperationResult result) {
+        if (result instanceof OperationResult.Saved saved) {
+            RecordHeader header = saved.record().getHeader();
+            return new PublishResult.Saved(
+                    saved.confirmed(), header.version(), Instant.ofEpochMilli(header.expiresAtMillis()));
+        }
+        return toFailure(result);
+    }
+
+    private static Failure toFailure(OperationResult result) {
+        if (result instanceof OperationResult.Busy busy) {
+            return new Failure.Busy(Duration.ofMillis(busy.retryAfterMillis()), "the record's replicas are overloaded");
+        }
+        if (result instanceof OperationResult.Rejected rejected) {
+            return new Failure.Rejected(rejected.reason().getDescription());
+        }
+        return new Failure.Unavailable(((OperationResult.Unavailable) result).message());
+    }
+}

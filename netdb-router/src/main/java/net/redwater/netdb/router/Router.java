@@ -1,0 +1,201 @@
+package net.redwater.netdb.router;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.node.NodeStatus;
+import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.config.DataDirectory;
+import net.redwater.netdb.router.config.RouterConfig;
+import net.redwater.netdb.router.monitoring.Monitor;
+import net.redwater.netdb.router.monitoring.OperationMetrics;
+import net.redwater.netdb.router.monitoring.RouterSampler;
+import net.redwater.netdb.router.runtime.UdpSocket;
+
+/**
+ * A running router. It relays for others, may serve as a floodfill, and keeps the JVM alive until it is closed.
+ *
+ * <pre>{@code
+ * try (Router router = Router.start(dataDirectory);
+ *         Client client = router.createClient("browser")) {
+ *     if (client.lookup(LookupTarget.parse(address)).join() instanceof LookupResult.Found found) {
+ *         connect(((ServiceRecord) found.body()).entryPoints());
+ *     }
+ * }
+ * }</pre>
+ *
+ * <p>Once it is closed, lookups and publishes give {@link Failure.Unavailable}, and other futures fail with
+ * {@link IllegalStateException}.
+ */
+public final class Router implements AutoCloseable {
+    private static final long BYTES_PER_KBYTE = 1000;
+
+    private final RouterResources resources;
+    private final RouterConfig config;
+    private final RecordKey key;
+    private final String apiToken;
+    private final CallDispatcher dispatcher;
+    private final RouterNode node;
+    private final OperationMetrics operationMetrics;
+    private final Monitor monitor;
+    private final PublisherTable publishers;
+    private final ServiceRegistry services;
+
+    /** Runs on the loop, like all code that touches the core. */
+    private Router(
+            RouterResources resources,
+            NetworkDefinition network,
+            RouterConfig config,
+            RouterIdentity identity,
+            String apiToken) {
+        this.resources = resources;
+        this.config = config;
+        this.key = identity.key();
+        this.apiToken = apiToken;
+        UdpSocket socket = resources.getSocket();
+        Environment environment = resources.createEnvironment();
+        dispatcher = new CallDispatcher(resources.getScheduler());
+        node = new RouterNode(environment, network, identity, createOptions(config, socket), Interceptors.NONE);
+        operationMetrics = new OperationMetrics();
+        RouterSampler sampler = new RouterSampler(environment, node::getStatus, socket::getTraffic, operationMetrics);
+        monitor = new Monitor(operationMetrics, () -> dispatcher.submitQuery(sampler::takeSnapshot));
+        publishers = new PublisherTable(node::createPublisher, environment.scheduler());
+        services = new ServiceRegistry(dispatcher, resources.createRegistrationStore(), this::createPublisher);
+        socket.setReceiver(node::handleDatagram);
+        node.start();
+        services.start();
+        sampler.start();
+    }
+
+    /**
+     * Starts the router of a directory that holds {@code router.toml} and {@code network.toml}. It joins the network in
+     * the background; lookups and publishes may be started at once.
+     *
+     * @throws IOException if a file cannot be read, or the directory or the UDP port is in use
+     * @throws IllegalArgumentException if a file has invalid contents
+     */
+    public static Router start(Path dataDirectory) throws IOException {
+        DataDirectory directory = new DataDirectory(dataDirectory);
+        RouterConfig config = directory.readConfig();
+        return start(dataDirectory, directory.readNetwork(), config);
+    }
+
+    /** Like {@link #start(Path)}, with settings from the application. The directory and identity are created if absent. */
+    public static Router start(Path dataDirectory, NetworkDefinition network, RouterConfig config) throws IOException {
+        DataDirectory directory = new DataDirectory(dataDirectory);
+        directory.createMissingSecrets();
+        RouterIdentity identity = directory.loadIdentity();
+        String apiToken = directory.readApiToken();
+        RouterResources resources = new RouterResources(directory, config.resolveUdpListen(network));
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> new Router(resources, network, config, identity, apiToken), resources.getScheduler())
+                    .join();
+        } catch (CompletionException e) {
+            resources.close();
+            throw new IOException("cannot start the router in " + dataDirectory + ": " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * Creates a client identity. Use one for each user or purpose that must not be linked to another, and keep it for
+     * many lookups. The same {@code identityName} resumes the same version memory, also after a restart.
+     */
+    public Client createClient(String identityName) {
+        Objects.requireNonNull(identityName, "identityName");
+        return Client.open(dispatcher, operationMetrics, () -> node.createClient(identityName));
+    }
+
+    /**
+     * Publishes {@code record} now and before each expiry. The first result is {@link Failure.Rejected}, and nothing is
+     * published, if the service has another open publication on this router or is registered with it.
+     */
+    public Publication publish(ServiceIdentity service, ServiceRecord record, PublicationObserver observer) {
+        Objects.requireNonNull(observer, "observer");
+        return new Publication(
+                dispatcher, createPublisher(service, new AsyncObserver(observer, dispatcher::runCallback)), record);
+    }
+
+    /** Like {@link #publish}, but the record is not republished, and expires after the network's service lifetime. */
+    public CompletableFuture<PublishResult> publishOnce(ServiceIdentity service, ServiceRecord record) {
+        Objects.requireNonNull(record, "record");
+        ServicePublisher publisher = createPublisher(service, PublicationObserver.NONE);
+        return dispatcher.submitPublish(callback -> publisher.publishOnce(record, callback));
+    }
+
+    /** Returns the services that this router republishes across its restarts. */
+    public ServiceRegistry getServices() {
+        return services;
+    }
+
+    /** Returns health, role, peers and tunnels. */
+    public CompletableFuture<NodeStatus> getStatus() {
+        return dispatcher.submitQuery(node::getStatus);
+    }
+
+    /** Returns the floodfills that now hold {@code recordKey}, from the local table and without any traffic. */
+    public CompletableFuture<ReplicaGroups> getReplicas(RecordKey recordKey) {
+        return dispatcher.submitQuery(() -> node.getReplicas(recordKey));
+    }
+
+    /** Returns the source of the Prometheus metrics and the console's data. */
+    public Monitor getMonitor() {
+        return monitor;
+    }
+
+    /** Returns the key under which others look this router up. */
+    public RecordKey getKey() {
+        return key;
+    }
+
+    /** Returns the local address of the UDP socket, with the actual port if port 0 was configured. */
+    public Endpoint getEndpoint() {
+        return resources.getSocket().getLocalEndpoint();
+    }
+
+    public RouterConfig getConfig() {
+        return config;
+    }
+
+    /** Returns the bearer token of the HTTP API. */
+    public String getApiToken() {
+        return apiToken;
+    }
+
+    /**
+     * Stops the router, completes the calls in progress, syncs its writes and releases the port and the directory.
+     * Published records are not withdrawn. It may be called repeatedly, and from a callback.
+     */
+    @Override
+    public void close() {
+        resources.close();
+        dispatcher.close();
+    }
+
+    private ServicePublisher createPublisher(ServiceIdentity service, PublicationObserver observer) {
+        return new ServicePublisher(publishers, operationMetrics, service, observer);
+    }
+
+    private static NodeOptions createOptions(RouterConfig config, UdpSocket socket) {
+        return new NodeOptions(
+                config.udpAdvertise().orElse(socket.getLocalEndpoint()),
+                config.reachability(),
+                config.floodfill(),
+                config.bandwidthKbytesPerSecond() * BYTES_PER_KBYTE,
+                config.maxRecordCount(),
+                new MembershipCache());
+    }
+}

@@ -1,0 +1,116 @@
+package net.redwater.netdb.router;
+
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.monitoring.OperationMetrics;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One owner's publishing of one service, used only on the loop. It takes ownership with its first operation. */
+final class ServicePublisher {
+    private static final Logger LOG = LoggerFactory.getLogger(ServicePublisher.class);
+
+    private final PublisherTable publishers;
+    private final OperationMetrics metrics;
+    private final ServiceIdentity service;
+    private final PublicationObserver observer;
+    private @Nullable Publisher publisher;
+    private boolean closed;
+
+    /** {@code observer} is called on the loop. */
+    ServicePublisher(
+            PublisherTable publishers,
+            OperationMetrics metrics,
+            ServiceIdentity service,
+            PublicationObserver observer) {
+        this.publishers = publishers;
+        this.metrics = metrics;
+        this.service = Objects.requireNonNull(service, "service");
+        this.observer = observer;
+    }
+
+    /** Takes ownership of the service, or returns why that is not possible. */
+    Optional<Failure> acquireOwnership() {
+        if (closed) {
+            return Optional.of(new Failure.Rejected("the publication is closed"));
+        }
+        if (publisher != null) {
+            return Optional.empty();
+        }
+        Optional<Failure> conflict = publishers.findConflict(service);
+        if (conflict.isEmpty()) {
+            publisher = publishers.acquirePublisher(service);
+        }
+        return conflict;
+    }
+
+    /** Publishes {@code record} without republishing it, and gives up ownership. */
+    void publishOnce(ServiceRecord record, Consumer<PublishResult> callback) {
+        runAsOwner(callback, owned -> {
+            owned.publish(record, new ResultListener(callback)::handleResult);
+            publisher = null;
+            publishers.releasePublisher(service);
+        });
+    }
+
+    /** Publishes and republishes {@code record}; {@code callback} receives the first result. */
+    void keepAlive(ServiceRecord record, Consumer<PublishResult> callback) {
+        runAsOwner(callback, owned -> owned.keepAlive(() -> record, new ResultListener(callback)));
+    }
+
+    void withdraw(Consumer<PublishResult> callback) {
+        runAsOwner(callback, owned -> owned.withdraw(new ResultListener(callback)::handleResult));
+    }
+
+    void close() {
+        closed = true;
+        if (publisher != null) {
+            publisher = null;
+            publishers.closePublisher(service);
+        }
+    }
+
+    private void runAsOwner(Consumer<PublishResult> callback, Consumer<Publisher> operation) {
+        acquireOwnership()
+                .ifPresentOrElse(
+                        new ResultListener(callback)::reportResult,
+                        () -> operation.accept(Objects.requireNonNull(publisher)));
+    }
+
+    /** Reports every result to the observer, and the first also to the caller. */
+    private final class ResultListener implements PublicationListener {
+        private Consumer<PublishResult> callback;
+
+        ResultListener(Consumer<PublishResult> callback) {
+            this.callback = callback;
+        }
+
+        @Override
+        public void handleResult(OperationResult result) {
+            metrics.recordPublish(result);
+            reportResult(Results.toPublishResult(result));
+        }
+
+        @Override
+        public void handleLapseWarning(long expiresAtMillis) {
+            // The expiry is not logged: it is in the public record, and would identify the service.
+            LOG.warn("Republishing a service is overdue, and its record is about to expire");
+            metrics.recordLapseWarning();
+            observer.handleLapseWarning(Instant.ofEpochMilli(expiresAtMillis));
+        }
+
+        void reportResult(PublishResult result) {
+            observer.handleResult(result);
+            callback.accept(result);
+            callback = laterResult -> {};
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package net.redwater.netdb.router.monitoring;
+
+import java.util.List;
+import net.redwater.netdb.core.node.NodeStatus;
+
+/** A copy of a router's state, taken on its loop so that another thread can format it. */
+public record RouterSnapshot(NodeStatus status, List<CounterValue> counters, Load load) {
+    /** A counter's value; {@code name} has no prefix or suffix. */
+    public record CounterValue(String name, String help, long value) {}
+}

@@ -1,0 +1,121 @@
+package net.redwater.netdb.router;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.EpochSchedule;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.config.DataDirectory;
+import net.redwater.netdb.router.config.EndpointText;
+import net.redwater.netdb.router.config.NetworkFile;
+import net.redwater.netdb.router.config.RouterConfig;
+
+/** A small network of real routers in this process, each with its own loopback socket and data directory. */
+public final class LoopbackNetwork implements AutoCloseable {
+    private static final int FOUNDER_COUNT = 8;
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final Path directory;
+    private final Endpoint anyPort;
+    private final NetworkDefinition definition;
+    private final List<Router> routers = new ArrayList<>();
+
+    /** Starts founders on IPv4, and returns once each is healthy. */
+    public LoopbackNetwork(Path directory) throws IOException {
+        this(directory, "127.0.0.1", Duration.ofMinutes(11));
+    }
+
+    public LoopbackNetwork(Path directory, String host, Duration serviceLifetime) throws IOException {
+        this.directory = directory;
+        anyPort = EndpointText.parse(host + ":0");
+        List<Contact> founders = new ArrayList<>();
+        List<DatagramSocket> portReservations = new ArrayList<>();
+        for (int index = 0; index < FOUNDER_COUNT; index++) {
+            portReservations.add(new DatagramSocket(anyPort.toSocketAddress()));
+            Endpoint endpoint =
+                    Endpoint.of((InetSocketAddress) portReservations.get(index).getLocalSocketAddress());
+            founders.add(Contact.of(
+                    initializeDirectory("founder" + index, endpoint, FloodfillMode.ON)
+                            .loadIdentity(),
+                    endpoint));
+        }
+        long nowMillis = System.currentTimeMillis();
+        definition = new NetworkDefinition(
+                new NetworkParameters(
+                        nowMillis, Duration.ofDays(1).toMillis(), serviceLifetime.toMillis(), 3_960_000, 60_000, false),
+                EpochSchedule.DEFAULT,
+                founders.stream()
+                        .map(contact -> new Floodfill(contact, nowMillis))
+                        .toList(),
+                founders);
+        for (int index = 0; index < FOUNDER_COUNT; index++) {
+            portReservations.get(index).close();
+            startRouter("founder" + index);
+        }
+        waitUntil(
+                "all founders are healthy",
+                () -> routers.stream()
+                        .allMatch(router -> router.getStatus().join().isHealthy()));
+    }
+
+    /** Starts a router that is no floodfill, or restarts the closed router of the same {@code name}. */
+    public Router startRouter(String name) throws IOException {
+        DataDirectory dataDirectory = initializeDirectory(name, anyPort, FloodfillMode.OFF);
+        if (Files.notExists(dataDirectory.getNetworkFile())) {
+            NetworkFile.write(dataDirectory.getNetworkFile(), definition);
+        }
+        Router router = Router.start(directory.resolve(name));
+        routers.add(router);
+        return router;
+    }
+
+    public List<Router> getFounders() {
+        return List.copyOf(routers.subList(0, FOUNDER_COUNT));
+    }
+
+    public NetworkDefinition getDefinition() {
+        return definition;
+    }
+
+    /** Polls {@code condition} until it holds, and fails the test if it never does. */
+    public static void waitUntil(String description, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+                throw new AssertionError("timed out waiting until " + description);
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+    }
+
+    @Override
+    public void close() {
+        routers.forEach(Router::close);
+    }
+
+    /** Only founders relay, so that closing a test's own router breaks no tunnel of another test. */
+    private DataDirectory initializeDirectory(String name, Endpoint udpListen, FloodfillMode mode) throws IOException {
+        DataDirectory dataDirectory = new DataDirectory(directory.resolve(name));
+        dataDirectory.initialize(RouterConfig.builder()
+                .udpListen(udpListen)
+                .apiListen(anyPort)
+                .reachability(mode == FloodfillMode.ON ? Reachability.PUBLIC : Reachability.FIREWALLED)
+                .floodfill(mode)
+                .build());
+        return dataDirectory;
+    }
+}
