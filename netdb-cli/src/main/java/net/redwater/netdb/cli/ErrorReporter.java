@@ -8,6 +8,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import net.redwater.netdb.testbed.driver.SetupFailedException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -29,7 +30,7 @@ final class ErrorReporter {
     }
 
     static int reportExecutionError(Exception exception, CommandLine command, ParseResult parseResult) {
-        if (exception instanceof UnavailableException) {
+        if (exception instanceof UnavailableException || exception instanceof SetupFailedException) {
             printError(command, parseResult.originalArgs(), "UNAVAILABLE", describeException(exception));
             return ExitCodes.UNAVAILABLE;
         }

@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
         sortSynopsis = false,
         usageHelpWidth = 100,
         subcommands = {
+            ScenarioCommand.class,
             CompletionCommand.class,
         })
 public final class NetdbCommand {

@@ -20,7 +20,8 @@ public enum SystemClock implements Clock {
         return getMonotonicNanos() / NANOS_PER_MILLI;
     }
 
-    long getMonotonicNanos() {
+    /** Returns {@link #getMonotonicMillis} at full resolution. */
+    public long getMonotonicNanos() {
         return System.nanoTime() - ORIGIN_NANOS;
     }
 }

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,11 @@ final class GroupCommitWriter {
         if (!offer(write)) {
             write.completionHandler().accept(false);
         }
+    }
+
+    synchronized void discardWrites(Predicate<Write> condition) {
+        queue.removeIf(condition);
+        queuedBytes = queue.stream().mapToInt(Write::estimateBytes).sum();
     }
 
     /** Refuses further writes and waits until the queued ones are complete. */

@@ -80,6 +80,11 @@ public final class SqliteDatabase implements AutoCloseable {
         });
     }
 
+    /** Drops a namespace's writes that no commit has taken yet, as a crash would. Their callbacks never run. */
+    public void discardQueuedWrites(long namespace) {
+        writer.discardWrites(write -> write.parameters().get(0).equals(namespace));
+    }
+
     /** Commits the queued writes and closes the file. */
     @Override
     public synchronized void close() {

@@ -22,6 +22,11 @@ public interface RouterHost {
     /** Returns true time, on the time base of {@link ScenarioHost#getTimeMicros}. It never decreases. */
     long getTimeMicros();
 
+    /** Returns the machine's wall clock, which is true time unless it has been stepped from outside. */
+    default long getWallTimeMillis() {
+        return getTimeMicros() / 1000;
+    }
+
     /** Runs {@code task} at {@code timeMicros}, or soon if that has passed, and never before this call returns. */
     Cancellable scheduleAt(long timeMicros, Runnable task);
 

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -108,6 +109,16 @@ public final class Plan {
             IntFunction<Endpoint> endpointAllocator,
             List<Long> sybilNonces) {
         return new Plan(scenario, cryptoFactory, endpointAllocator, sybilNonces);
+    }
+
+    /** Derives the plan of a run on real sockets for a step that sends nothing, with placeholder endpoints. */
+    public static Plan createWithoutEndpoints(Scenario scenario, List<Long> sybilNonces) {
+        return create(scenario, StandardCryptoSuite::new, routerIndex -> new Endpoint(0, routerIndex, 0), sybilNonces);
+    }
+
+    /** Tells the checker of a fault that was applied from outside. Must be called before other threads use the plan. */
+    public void declareExternalFault(Fault fault) {
+        population.addFault(fault);
     }
 
     public Scenario getScenario() {

@@ -46,6 +46,11 @@ public final class SetupSchedule {
         durationMillis = alignDuration(requestedMillis, scenario.warmupMillis());
     }
 
+    /** Returns {@code scenario} with a fixed setup time: its own, or else one that suits its size. */
+    public static Scenario fixDuration(Scenario scenario) {
+        return scenario.withSetupMillis(new SetupSchedule(scenario).durationMillis);
+    }
+
     /** Lengthens a setup so that the measured part starts on a whole second, the unit in which traffic is counted. */
     public static long alignDuration(long setupMillis, long warmupMillis) {
         return setupMillis + Math.floorMod(-(setupMillis + warmupMillis), 1000);

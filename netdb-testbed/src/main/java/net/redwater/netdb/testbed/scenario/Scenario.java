@@ -25,6 +25,11 @@ public record Scenario(
         return events.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
+    /** Returns a hash of all settings that is the same in every JVM, unlike that of enum constants. */
+    public long computeFingerprint() {
+        return Integer.toUnsignedLong(toString().hashCode());
+    }
+
     public Scenario withSeed(long newSeed) {
         return new Scenario(newSeed, setupMillis, warmupMillis, durationMillis, network, load, events);
     }

@@ -1,0 +1,17 @@
+package net.redwater.netdb.cli;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the testbed's commands. */
+@Command(
+        name = "scenario",
+        description = "Run a network under load and faults, and check every answer.",
+        subcommands = {
+            ScenarioRunCommand.class,
+            ScenarioRunHostCommand.class,
+            ScenarioGrindCommand.class,
+            ScenarioMergePublishesCommand.class,
+            ScenarioCheckHostCommand.class,
+            ScenarioMergeReportsCommand.class,
+        })
+final class ScenarioCommand {}

@@ -1,0 +1,44 @@
+package net.redwater.netdb.testbed.driver;
+
+import java.util.List;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import net.redwater.netdb.testbed.plan.Fault;
+import net.redwater.netdb.testbed.scenario.DiskState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The combined effect of a router's faults at one time. Deriving it afresh, instead of applying and undoing each fault,
+ * handles faults that overlap and a host process that restarts in mid-run.
+ *
+ * @param diskIndex the number of crashes so far that have replaced the disk
+ */
+record FaultState(
+        boolean crashed,
+        boolean paused,
+        int diskIndex,
+        @Nullable MisbehaviorMode floodfillMode,
+        @Nullable MisbehaviorMode relayMode) {
+    /** {@code faults} are in the order of their starts, so the latest mode wins. */
+    static FaultState compute(List<Fault> faults, long millis) {
+        boolean crashed = false;
+        boolean paused = false;
+        int diskIndex = 0;
+        MisbehaviorMode floodfillMode = null;
+        MisbehaviorMode relayMode = null;
+        for (Fault fault : faults) {
+            if (fault.disk() != DiskState.KEPT && fault.interval().fromMillis() <= millis) {
+                diskIndex++;
+            }
+            if (fault.interval().contains(millis)) {
+                switch (fault.kind()) {
+                    case CRASH -> crashed = true;
+                    case PAUSE -> paused = true;
+                    case HOSTILE_FLOODFILL -> floodfillMode = fault.mode();
+                    case HOSTILE_RELAY -> relayMode = fault.mode();
+                    case PARTITION -> {} // Applied by the link model.
+                }
+            }
+        }
+        return new FaultState(crashed, paused, diskIndex, floodfillMode, relayMode);
+    }
+}

@@ -1,0 +1,83 @@
+package net.redwater.netdb.testbed.driver;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.plan.Fault;
+import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.plan.PlannedRouter;
+import net.redwater.netdb.testbed.plan.RandomStream;
+import net.redwater.netdb.testbed.plan.Workload;
+import net.redwater.netdb.testbed.scenario.LoadSettings;
+
+/** Issues one router's lookups as a Poisson process. Open loop: no start time depends on a result or on lateness. */
+final class LookupGenerator {
+    private final RunContext context;
+    private final Plan plan;
+    private final PlannedRouter router;
+    private final List<Fault> faults;
+    private final RouterMachine machine;
+    private final RunTimeline timeline;
+    private final RandomGenerator random;
+    private double nextLookupMillis;
+
+    LookupGenerator(RunContext context, PlannedRouter router, RouterMachine machine, RunTimeline timeline) {
+        this.context = context;
+        this.router = router;
+        this.machine = machine;
+        this.timeline = timeline;
+        plan = context.plan;
+        faults = plan.getFaults(router.index());
+        random = RandomStream.LOOKUPS.createGenerator(plan.getScenario(), router.index());
+        nextLookupMillis = (double) timeline.toScenarioMillis(
+                Math.max(timeline.getWarmupStartMicros(), machine.getHost().getTimeMicros()));
+    }
+
+    void scheduleNextLookup() {
+        nextLookupMillis =
+                plan.getWorkload().getLookupRate().advance(nextLookupMillis, -StrictMath.log1p(-random.nextDouble()));
+        // Timers have a resolution of 1 ms. A finer start time would add the rounding error to every latency.
+        long millis = (long) Math.floor(nextLookupMillis);
+        if (millis < plan.getScenario().durationMillis()) {
+            machine.getHost().scheduleAt(timeline.toMicros(millis), () -> {
+                startLookup(drawKey(millis), millis);
+                scheduleNextLookup();
+            });
+        }
+    }
+
+    private void startLookup(KeyId key, long millis) {
+        RouterMachine.Instance instance = machine.findActiveInstance();
+        if (instance != null && Workload.isLookupSource(router, faults, millis)) {
+            Consumer<OperationResult> callback = machine.getRecorder().beginLookup(key, timeline.toMicros(millis));
+            instance.client().lookup(resolveTarget(key), callback.andThen(context.lookupCounts::countResult));
+        }
+    }
+
+    private KeyId drawKey(long millis) {
+        int crowdServiceIndex = plan.getWorkload().drawFlashCrowdService(millis, random);
+        if (crowdServiceIndex >= 0) {
+            return KeyId.ofService(crowdServiceIndex);
+        }
+        LoadSettings load = plan.getScenario().load();
+        double percentile = random.nextDouble(100);
+        if (percentile < load.routerLookupPercent()) {
+            return KeyId.ofRouter(random.nextInt(plan.getScenario().network().routerCount()));
+        }
+        if (percentile < load.routerLookupPercent() + load.missingKeyPercent()) {
+            return KeyId.ofMissing(random.nextInt(Integer.MAX_VALUE));
+        }
+        return KeyId.ofService(plan.getWorkload().drawService(random));
+    }
+
+    private LookupTarget resolveTarget(KeyId key) {
+        return switch (key.kind()) {
+            case SERVICE -> plan.getServiceAddress(key.index());
+            case ROUTER -> plan.getRouterKey(key.index());
+            case MISSING -> plan.getMissingAddress(key.index());
+        };
+    }
+}

@@ -1,0 +1,128 @@
+package net.redwater.netdb.testbed.driver;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.Scheduler;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.scenario.Interval;
+import org.jspecify.annotations.Nullable;
+
+/** What an operating system does for a router from one start to its crash: clocks, timers, suspension and the kill. */
+final class RouterProcess implements Clock, Scheduler {
+    /** About what a default Linux socket buffer holds while its process is stopped. */
+    private static final int MAX_BUFFERED_DATAGRAM_COUNT = 128;
+
+    private final RouterHost host;
+    private final long clockOffsetMillis;
+    private @Nullable List<Runnable> suspendedTasks;
+    private int bufferedDatagramCount;
+    private boolean killed;
+
+    RouterProcess(RouterHost host, long clockOffsetMillis) {
+        this.host = host;
+        this.clockOffsetMillis = clockOffsetMillis;
+    }
+
+    @Override
+    public long getWallTimeMillis() {
+        return host.getWallTimeMillis() + clockOffsetMillis;
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return host.getTimeMicros() / 1000 - Plan.START_MILLIS;
+    }
+
+    @Override
+    public Cancellable schedule(long delayMillis, Runnable task) {
+        long deadlineMillis = host.getTimeMicros() / 1000 + Math.min(delayMillis, Interval.NEVER);
+        Timer timer = new Timer(task);
+        timer.hostTimer = host.scheduleAt(deadlineMillis * 1000, timer);
+        return timer;
+    }
+
+    /** Returns {@code disk} with callbacks that wait while the process is paused, and never run after it is killed. */
+    Storage mountDisk(Storage disk) {
+        return new Storage() {
+            @Override
+            public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
+                disk.load(table, visitor);
+            }
+
+            @Override
+            public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
+                disk.put(table, key, value, durable -> runTask(() -> callback.handleCompletion(durable)));
+            }
+
+            @Override
+            public void delete(Table table, byte[] key) {
+                disk.delete(table, key);
+            }
+        };
+    }
+
+    /** Runs {@code task} now, or when the pause ends, or never if the process is killed first. */
+    void runTask(Runnable task) {
+        if (suspendedTasks != null) {
+            suspendedTasks.add(task);
+        } else if (!killed) {
+            task.run();
+        }
+    }
+
+    /** Like {@link #runTask}, but drops the datagram if the socket buffer of a paused process is full. */
+    void deliverDatagram(Runnable handler) {
+        if (!isPaused() || bufferedDatagramCount++ < MAX_BUFFERED_DATAGRAM_COUNT) {
+            runTask(handler);
+        }
+    }
+
+    boolean isPaused() {
+        return suspendedTasks != null;
+    }
+
+    void setPaused(boolean paused) {
+        List<Runnable> tasks = suspendedTasks;
+        if (paused && tasks == null) {
+            suspendedTasks = new ArrayList<>();
+            bufferedDatagramCount = 0;
+        } else if (!paused && tasks != null) {
+            suspendedTasks = null;
+            tasks.forEach(Runnable::run);
+        }
+    }
+
+    void kill() {
+        killed = true;
+        suspendedTasks = null;
+    }
+
+    /** Remains cancellable after it has become due during a pause. */
+    private final class Timer implements Cancellable, Runnable {
+        private @Nullable Runnable task;
+        private Cancellable hostTimer = Cancellable.NONE;
+
+        Timer(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            if (suspendedTasks != null) {
+                suspendedTasks.add(this);
+            } else if (task != null) {
+                runTask(task);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            task = null;
+            hostTimer.cancel();
+        }
+    }
+}

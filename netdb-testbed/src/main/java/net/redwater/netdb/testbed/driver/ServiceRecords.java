@@ -1,0 +1,30 @@
+package net.redwater.netdb.testbed.driver;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceRecord;
+
+/** Generates the bodies that services publish. */
+final class ServiceRecords {
+    private static final int ENTRY_POINT_COUNT = 3;
+    private static final String PADDING_OPTION = "padding";
+
+    private ServiceRecords() {}
+
+    /** Returns a body with new entry points, padded if its signed record would be smaller than {@code recordBytes}. */
+    static ServiceRecord generateRecord(RandomGenerator random, int recordBytes, long expiresAtMillis) {
+        List<EntryPoint> entryPoints = new ArrayList<>();
+        while (entryPoints.size() < ENTRY_POINT_COUNT) {
+            RecordKey gateway =
+                    new RecordKey(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+            entryPoints.add(new EntryPoint(gateway, Integer.toUnsignedLong(random.nextInt()), expiresAtMillis));
+        }
+        int paddingBytes = recordBytes - new ServiceRecord(entryPoints, Map.of(PADDING_OPTION, "")).getSignedSize();
+        return new ServiceRecord(
+                entryPoints, paddingBytes < 0 ? Map.of() : Map.of(PADDING_OPTION, "x".repeat(paddingBytes)));
+    }
+}

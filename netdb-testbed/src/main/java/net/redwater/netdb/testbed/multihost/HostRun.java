@@ -1,0 +1,134 @@
+package net.redwater.netdb.testbed.multihost;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import net.redwater.netdb.testbed.checker.HistoryChecker;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.driver.RunTimeline;
+import net.redwater.netdb.testbed.driver.ScenarioDriver;
+import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.PublishHistory;
+import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.report.PartialReport;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.socket.SocketHost;
+import org.jspecify.annotations.Nullable;
+
+/** One host's share of a run. Its databases and history are in a data directory, where they outlive the process. */
+public final class HostRun {
+    private final Scenario scenario;
+    private final List<Long> sybilNonces;
+    private final Path dataDirectory;
+    private final Path historyFile;
+
+    /** {@code scenario} must have a fixed setup time, since no host can tell when the others' services are saved. */
+    public HostRun(Scenario scenario, List<Long> sybilNonces, Path dataDirectory) {
+        if (scenario.setupMillis() == 0) {
+            throw new IllegalArgumentException("setupMillis is 0, expected a fixed setup time");
+        }
+        this.scenario = scenario;
+        this.sybilNonces = sybilNonces;
+        this.dataDirectory = dataDirectory;
+        historyFile = dataDirectory.resolve("history.log");
+    }
+
+    /**
+     * Runs the local routers from {@code startTime}, or from now if that has passed, until the end of the scenario.
+     *
+     * @return the publishes of this host, including those of its earlier processes
+     */
+    public PublishHistory runRouters(HostsFile hosts, Instant startTime, int eventLoopCount, Consumer<String> progress)
+            throws IOException {
+        RunIdentity identity = new RunIdentity(
+                scenario.computeFingerprint(),
+                startTime.toEpochMilli(),
+                hosts.localIndex(),
+                hosts.firstEndpoints().size());
+        Files.createDirectories(dataDirectory);
+        // The sockets are bound first: that fails if the previous process is still running and writing the history.
+        try (SocketHost host = new SocketHost(scenario, sybilNonces, hosts, eventLoopCount, dataDirectory);
+                FrameLog log = new FrameLog(historyFile)) {
+            host.setStartTime(startTime);
+            boolean over = host.getTimeMicros()
+                    >= RunTimeline.ofFixedSetup(host.getPlan()).getRunEndMicros();
+            List<byte[]> frames = FrameLog.readFrames(historyFile);
+            if (frames.isEmpty()) {
+                if (over) {
+                    throw new IllegalArgumentException("start time is " + startTime + ", so the run is already over");
+                }
+                log.appendFrames(List.of(identity.encode()));
+            } else if (!Arrays.equals(frames.get(0), identity.encode())) {
+                throw new IllegalArgumentException("data directory " + dataDirectory
+                        + " belongs to a run with another scenario, start time or host index");
+            }
+            if (!over) {
+                progress.accept("host " + hosts.localIndex() + " is ready; the start time is " + startTime);
+                driveRouters(host, log, progress);
+            }
+        }
+        return importHistory(FrameLog.readFrames(historyFile)).getPublishes();
+    }
+
+    /**
+     * Checks the history of a finished run.
+     *
+     * @param publishes the merged publishes of all hosts
+     * @param faultsFile the faults that were applied from outside, if any
+     * @param clockAllowance the largest difference between two hosts' clocks
+     */
+    public PartialReport checkHistory(PublishHistory publishes, @Nullable Path faultsFile, Duration clockAllowance)
+            throws IOException {
+        List<byte[]> frames = FrameLog.readFrames(historyFile);
+        RunIdentity identity = frames.isEmpty() ? null : RunIdentity.decode(frames.get(0));
+        if (identity == null || identity.scenarioFingerprint() != scenario.computeFingerprint()) {
+            throw new IllegalArgumentException(
+                    historyFile + " was not recorded with this scenario, seed and setup time");
+        }
+        Plan plan = Plan.createWithoutEndpoints(scenario, sybilNonces);
+        if (faultsFile != null) {
+            ExternalFaultsFile.read(faultsFile, plan, identity).forEach(plan::declareExternalFault);
+        }
+        return HistoryChecker.check(
+                plan,
+                RunTimeline.ofFixedSetup(plan).measuredStartMicros(),
+                importHistory(frames),
+                publishes,
+                clockAllowance.toMillis() * 1000);
+    }
+
+    private static void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) {
+        ScenarioDriver driver = new ScenarioDriver(host.getPlan(), host, NodeCustomizer.NONE, progress);
+        driver.setCheckpoint(current -> saveIncrements(current, host::getExecutor, log));
+        HostHistory history = driver.run().history();
+        history.finish();
+        saveIncrements(history, routerIndex -> Runnable::run, log);
+    }
+
+    private static void saveIncrements(HostHistory history, IntFunction<Executor> routerThreads, FrameLog log) {
+        List<CompletableFuture<byte[]>> increments = history.getRecorders().stream()
+                .map(recorder -> CompletableFuture.supplyAsync(
+                        recorder::exportIncrement, routerThreads.apply(recorder.getRouterIndex())))
+                .toList();
+        try {
+            log.appendFrames(increments.stream().map(CompletableFuture::join).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static HostHistory importHistory(List<byte[]> frames) {
+        HostHistory history = new HostHistory(() -> 0);
+        frames.stream().skip(1).forEach(history::importIncrement);
+        return history;
+    }
+}

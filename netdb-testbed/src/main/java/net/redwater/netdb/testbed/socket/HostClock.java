@@ -1,0 +1,28 @@
+package net.redwater.netdb.testbed.socket;
+
+import java.time.Instant;
+import net.redwater.netdb.router.runtime.SystemClock;
+import net.redwater.netdb.testbed.plan.Plan;
+
+/** True time on real sockets: the monotonic clock, shifted so that the run starts at {@link Plan#START_MICROS}. */
+final class HostClock {
+    /** Whole milliseconds, so that this clock's milliseconds coincide with those of the event loops' timers. */
+    private volatile long offsetMillis;
+
+    private volatile long wallOffsetMillis;
+
+    /** Must be called before the clock is read. */
+    void setStartTime(Instant startTime) {
+        wallOffsetMillis = Plan.START_MILLIS - startTime.toEpochMilli();
+        offsetMillis = getWallTimeMillis() - SystemClock.INSTANCE.getMonotonicMillis();
+    }
+
+    long getTimeMicros() {
+        return SystemClock.INSTANCE.getMonotonicNanos() / 1000 + offsetMillis * 1000;
+    }
+
+    /** Returns the same time, except that it follows any later step of the operating system's clock. */
+    long getWallTimeMillis() {
+        return SystemClock.INSTANCE.getWallTimeMillis() + wallOffsetMillis;
+    }
+}
