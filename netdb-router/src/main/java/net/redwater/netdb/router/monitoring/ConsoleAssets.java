@@ -15,14 +15,24 @@ public final class ConsoleAssets {
 
     private static final String JAVASCRIPT = "text/javascript; charset=utf-8";
     private static final Map<String, String> CONTENT_TYPES = Map.of(
-            "/", "text/html; charset=utf-8",
-            "/console.css", "text/css; charset=utf-8",
-            "/icon.svg", "image/svg+xml",
-            "/console.js", JAVASCRIPT,
-            "/key-space.js", JAVASCRIPT,
-            "/line-chart.js", JAVASCRIPT,
-            "/statistics.js", JAVASCRIPT,
-            "/dom.js", JAVASCRIPT);
+            "/",
+            "text/html; charset=utf-8",
+            "/console.css",
+            "text/css; charset=utf-8",
+            "/icon.svg",
+            "image/svg+xml",
+            "/console.js",
+            JAVASCRIPT,
+            "/key-space.js",
+            JAVASCRIPT,
+            "/line-chart.js",
+            JAVASCRIPT,
+            "/plot.js",
+            JAVASCRIPT,
+            "/statistics.js",
+            JAVASCRIPT,
+            "/dom.js",
+            JAVASCRIPT);
 
     /** The body of one response. */
     public record Asset(String contentType, byte[] content) {}

@@ -1,0 +1,113 @@
+import { createElement } from './dom.js';
+import { drawKeySpace, listClusters } from './key-space.js';
+import { drawLineChart, HISTORY_SECONDS } from './line-chart.js';
+import { computeLatencyMillis, computeRate } from './statistics.js';
+
+const POLL_INTERVAL_MILLIS = 1000;
+const REQUEST_TIMEOUT_MILLIS = 5000;
+const LATENCY_WINDOW_POLL_COUNT = 10;
+const HEALTH_LABELS = { healthy: 'Healthy', unhealthy: 'Unhealthy', unreachable: 'Router unreachable' };
+
+/** The router's recent states, oldest first. */
+let states = [];
+
+const getElement = (id) => document.getElementById(id);
+
+function appendState(state) {
+  const last = states.at(-1) ?? state;
+  const restarted =
+    state.monotonic_ms < last.monotonic_ms || state.counters.udp_sent_bytes < last.counters.udp_sent_bytes;
+  const isRecent = (earlier) => state.monotonic_ms - earlier.monotonic_ms <= HISTORY_SECONDS * 1000;
+  states = restarted ? [state] : [...states.filter(isRecent), state];
+}
+
+/** Leaves unchanged text alone, so that a selection survives and screen readers do not repeat it. */
+function setText(id, text) {
+  if (getElement(id).textContent !== text) getElement(id).textContent = text;
+}
+
+function showHealth(health, problems) {
+  document.body.dataset.health = health;
+  setText('health', HEALTH_LABELS[health]);
+  getElement('problems').replaceChildren(...problems.map((problem) => createElement('li', {}, problem)));
+}
+
+function showFigures(state) {
+  const { counters } = state;
+  const probationMinutes = Math.ceil(state.probation_remaining_ms / 60_000);
+  const valuesById = {
+    'router-key': state.router_key,
+    role: state.role,
+    reachability: state.reachability,
+    'record-count': state.record_count,
+    'role-reason': state.role_reason,
+    probation: probationMinutes > 0 ? `Probation ends in ${probationMinutes} min.` : '',
+    'tunnel-count': state.tunnel_count,
+    'transit-tunnel-count': state.transit_tunnel_count,
+    'tunnel-failure-count': counters.tunnel_failures ?? 0,
+    'tunnel-builds': `${counters.tunnel_builds_completed ?? 0} of ${counters.tunnel_builds_started ?? 0} builds succeeded.`,
+    'floodfill-count': state.floodfill_count,
+    'candidate-count': state.candidate_count,
+    'relay-count': state.relay_count,
+    'clock-offset': `The local clock differs from theirs by ${state.clock_offset_ms} ms.`,
+  };
+  for (const [id, value] of Object.entries(valuesById)) setText(id, value.toLocaleString('en'));
+}
+
+/** Computes each point from a state and the one `pollCount` polls before it. */
+function createSeries(label, color, pollCount, computeValue) {
+  const points = states.map((state, index) => ({
+    ageSeconds: (states.at(-1).monotonic_ms - state.monotonic_ms) / 1000,
+    value: computeValue(states[Math.max(0, index - pollCount)], state),
+  }));
+  return { label, color, points };
+}
+
+function createRateSeries(label, color, counterName, divisor = 1) {
+  return createSeries(label, color, 1, (earlier, later) => computeRate(earlier, later, counterName) / divisor);
+}
+
+function createLatencySeries(label, color, quantile) {
+  const computeValue = (earlier, later) => computeLatencyMillis(earlier, later, quantile);
+  return createSeries(label, color, LATENCY_WINDOW_POLL_COUNT, computeValue);
+}
+
+function drawCharts() {
+  drawLineChart(getElement('traffic-chart'), [
+    createRateSeries('received', 'secondary', 'udp_received_bytes', 1000),
+    createRateSeries('sent', 'primary', 'udp_sent_bytes', 1000),
+  ]);
+  drawLineChart(getElement('latency-chart'), [
+    createLatencySeries('p50', 'primary', 0.5),
+    createLatencySeries('p99', 'warning', 0.99),
+  ]);
+  drawLineChart(getElement('busy-chart'), [
+    createRateSeries('answers', 'primary', 'floodfill_answers'),
+    createRateSeries('busy sent', 'error', 'floodfill_busy_replies'),
+    createRateSeries('busy results', 'warning', 'busy_results'),
+  ]);
+}
+
+async function fetchState() {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
+  const response = await fetch('console/state', { cache: 'no-store', signal });
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  return response.json();
+}
+
+function showState(state) {
+  appendState(state);
+  showHealth(state.problems.length === 0 ? 'healthy' : 'unhealthy', state.problems);
+  showFigures(state);
+  drawCharts();
+  drawKeySpace(getElement('key-space'), state.key_space);
+  listClusters(getElement('clusters'), state.key_space.clusters);
+}
+
+function pollRouter() {
+  fetchState()
+    .then(showState, (error) => showHealth('unreachable', [`The figures are out of date: ${error.message}`]))
+    .finally(() => setTimeout(pollRouter, POLL_INTERVAL_MILLIS));
+}
+
+pollRouter();
