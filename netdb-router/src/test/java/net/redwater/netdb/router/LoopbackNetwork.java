@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,6 +90,13 @@ public final class LoopbackNetwork implements AutoCloseable {
 
     public NetworkDefinition getDefinition() {
         return definition;
+    }
+
+    /** Containers often have no IPv6 loopback address. */
+    public static boolean isIpv6Available() throws IOException {
+        return NetworkInterface.getByInetAddress(
+                        EndpointText.parse("[::1]:0").toSocketAddress().getAddress())
+                != null;
     }
 
     /** Polls {@code condition} until it holds, and fails the test if it never does. */

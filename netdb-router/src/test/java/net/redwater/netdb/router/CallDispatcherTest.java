@@ -1,0 +1,59 @@
+package net.redwater.netdb.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class CallDispatcherTest {
+    private final CallDispatcher dispatcher = new CallDispatcher(Runnable::run);
+
+    @AfterEach
+    void closeDispatcher() {
+        dispatcher.close();
+    }
+
+    @Test
+    void refusesCallsOverLimitAndFailsPendingOnesOnClose() {
+        List<CompletableFuture<PublishResult>> pendingCalls = Stream.generate(
+                        () -> dispatcher.submitPublish(callback -> {}))
+                .limit(CallDispatcher.MAX_PENDING_CALL_COUNT)
+                .toList();
+
+        assertThat(dispatcher.submitPublish(callback -> {}).join()).isInstanceOf(Failure.Busy.class);
+
+        dispatcher.close();
+        assertThat(pendingCalls).allMatch(call -> call.join() instanceof Failure.Unavailable);
+    }
+
+    @Test
+    void completesFutureOffTheThreadThatProducedTheResult() {
+        List<Consumer<PublishResult>> callbacks = new ArrayList<>();
+        CompletableFuture<Thread> callbackThread =
+                dispatcher.submitPublish(callbacks::add).thenApply(result -> Thread.currentThread());
+
+        callbacks.get(0).accept(new Failure.Unavailable("test"));
+
+        assertThat(callbackThread.join()).isNotSameAs(Thread.currentThread());
+    }
+
+    @Test
+    void failsFutureWhenOperationThrows() {
+        RuntimeException error = new IllegalArgumentException("test");
+
+        assertThatThrownBy(() -> dispatcher
+                        .submitPublish(callback -> {
+                            throw error;
+                        })
+                        .join())
+                .hasCause(error);
+    }
+}

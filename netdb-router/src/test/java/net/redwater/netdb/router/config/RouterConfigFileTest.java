@@ -1,0 +1,54 @@
+package net.redwater.netdb.router.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Optional;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.router.toml.TomlFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RouterConfigFileTest {
+    private static RouterConfig parseConfig(String text) {
+        return TomlFile.parse("router.toml", text, RouterConfigFile::mapConfig);
+    }
+
+    @Test
+    void emptyFileGivesDefaultsWithApiOnLoopback() {
+        assertThat(parseConfig("")).isEqualTo(RouterConfig.builder().build());
+        assertThat(parseConfig("").apiListen().toSocketAddress().getAddress().isLoopbackAddress())
+                .isTrue();
+    }
+
+    @Test
+    void roundTripsEverySetting() {
+        RouterConfig config = new RouterConfig(
+                EndpointText.parse("[::]:1"),
+                Optional.of(EndpointText.parse("[2001:db8::1]:2")),
+                Reachability.FIREWALLED,
+                EndpointText.parse("127.0.0.2:3"),
+                FloodfillMode.OFF,
+                64,
+                5);
+
+        assertThat(parseConfig(RouterConfigFile.formatConfig(config))).isEqualTo(config);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            flodfill = "on"                 | flodfill: unknown key (valid keys: floodfill,
+            floodfill = true                | floodfill: expected one of "auto", "on", "off", got true
+            udp_listen = "localhost:7650"   | udp_listen: expected an IP address and port
+            udp_listen = "::1:7650"         | udp_listen: expected an IP address and port
+            udp_listen = "1.2.3.4:65536"    | udp_listen: port is 65536
+            udp_advertise = "0.0.0.0:7650"  | udp_advertise: expected the address of one host
+            bandwidth_kbytes_per_second = 0 | bandwidth_kbytes_per_second: expected an integer from 16
+            """)
+    void refusesBadSettingWithNameAndLine(String line, String expectedMessage) {
+        assertThatThrownBy(() -> parseConfig("# comment\r\n" + line))
+                .hasMessageStartingWith("router.toml, line 2: " + expectedMessage);
+    }
+}

@@ -1,0 +1,136 @@
+package net.redwater.netdb.router.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.netty.channel.epoll.Epoll;
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.LoopbackNetwork;
+import net.redwater.netdb.router.config.EndpointText;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class UdpSocketTest {
+    private record Datagram(Endpoint source, byte[] content) {}
+
+    private final BlockingQueue<Throwable> errors = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Datagram> received = new LinkedBlockingQueue<>();
+
+    @Parameter
+    boolean preferEpoll;
+
+    private EventLoops loops;
+    private RouterLoop loop;
+
+    @BeforeEach
+    void startLoop() {
+        loops = new EventLoops(1, errors::add, preferEpoll && Epoll.isAvailable());
+        loop = loops.getLoop(0);
+    }
+
+    @AfterEach
+    void stopLoop() {
+        loops.close();
+        assertThat(errors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1", "[::1]"})
+    void echoesBurstLargerThanOneBatch(String host) throws Exception {
+        assumeTrue(host.equals("127.0.0.1") || LoopbackNetwork.isIpv6Available());
+        UdpSocket client = bindSocket(host);
+        UdpSocket server = bindSocket(host);
+        server.setReceiver(server::send);
+
+        loop.execute(() -> IntStream.range(0, 100)
+                .forEach(index -> client.send(server.getLocalEndpoint(), new byte[] {(byte) index})));
+
+        for (int index = 0; index < 100; index++) {
+            Datagram datagram = received.take();
+            assertThat(datagram.content()).containsExactly(index);
+            assertThat(datagram.source()).isEqualTo(server.getLocalEndpoint());
+        }
+        long expectedBytes = client.getLocalEndpoint().isIpv4() ? 2900 : 4900;
+        assertThat(CompletableFuture.supplyAsync(client::getTraffic, loop).join())
+                .isEqualTo(new TrafficCounts(expectedBytes, 100, expectedBytes, 100, 0));
+    }
+
+    @Test
+    void dropsOversizedDatagramsAndDeliversLargestValidOne() throws Exception {
+        UdpSocket socket = bindSocket("127.0.0.1");
+
+        loop.execute(() -> IntStream.of(9000, Transport.MAX_DATAGRAM_BYTES + 1, Transport.MAX_DATAGRAM_BYTES)
+                .forEach(size -> socket.send(socket.getLocalEndpoint(), new byte[size])));
+
+        assertThat(received.take().content()).hasSize(Transport.MAX_DATAGRAM_BYTES);
+    }
+
+    @Test
+    void sendsRestOfBatchAfterInvalidDestinations() throws Exception {
+        UdpSocket socket = bindSocket("127.0.0.1");
+
+        loop.execute(() -> {
+            socket.send(socket.getLocalEndpoint(), new byte[] {1});
+            socket.send(EndpointText.parse("[::1]:0"), new byte[] {2});
+            socket.send(EndpointText.parse("127.0.0.1:0"), new byte[] {3});
+            socket.send(socket.getLocalEndpoint(), new byte[] {4});
+        });
+
+        assertThat(received.take().content()).containsExactly(1);
+        assertThat(received.take().content()).containsExactly(4);
+        assertThat(CompletableFuture.supplyAsync(socket::getTraffic, loop)
+                        .join()
+                        .errorCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void keepsReceivingAfterReceiverThrows() throws Exception {
+        UdpSocket socket = bindSocket("127.0.0.1");
+        socket.setReceiver((source, content) -> {
+            throw new IllegalStateException("error " + content[0]);
+        });
+
+        for (byte value : new byte[] {1, 2}) {
+            loop.execute(() -> socket.send(socket.getLocalEndpoint(), new byte[] {value}));
+            assertThat(errors.take()).hasMessage("error " + value);
+        }
+    }
+
+    @Test
+    void refusesPortInUseUntilItIsClosed() throws IOException {
+        UdpSocket socket = bindSocket("127.0.0.1");
+        Endpoint endpoint = socket.getLocalEndpoint();
+
+        assertThatThrownBy(() -> loop.bind(endpoint))
+                .isInstanceOf(IOException.class)
+                .hasMessageStartingWith("cannot listen on UDP " + endpoint);
+
+        socket.close();
+        loops.close();
+        startLoop();
+        assertThat(loop.bind(endpoint).getLocalEndpoint()).isEqualTo(endpoint);
+    }
+
+    private UdpSocket bindSocket(String host) throws IOException {
+        UdpSocket socket = loop.bind(EndpointText.parse(host + ":0"));
+        socket.setReceiver((source, content) -> received.add(new Datagram(source, content)));
+        return socket;
+    }
+}
