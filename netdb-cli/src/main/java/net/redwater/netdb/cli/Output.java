@@ -24,6 +24,13 @@ final class Output {
         spec.commandLine().getOut().println(json ? document.toString() : text);
     }
 
+    /** Prints a part of the result that the JSON document contains in another form. */
+    void printText(String text) {
+        if (!json) {
+            spec.commandLine().getOut().println(text);
+        }
+    }
+
     void printProgress(String message) {
         spec.commandLine().getErr().println(message);
     }

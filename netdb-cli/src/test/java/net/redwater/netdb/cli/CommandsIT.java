@@ -1,0 +1,130 @@
+package net.redwater.netdb.cli;
+
+import static net.redwater.netdb.cli.NetdbProcess.runCommand;
+import static net.redwater.netdb.cli.NetdbProcess.runJsonCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import net.redwater.netdb.cli.RunningDevnet.Member;
+import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.ServiceRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands that need running routers, against one small devnet. */
+final class CommandsIT {
+    @TempDir
+    private static Path directory;
+
+    private static RunningDevnet devnet;
+    private static Path publisher;
+    private static Path reader;
+
+    @BeforeAll
+    static void startDevnet() throws Exception {
+        devnet = RunningDevnet.start(directory.resolve("path with spaces"), "--floodfills", 4, "--routers", 6);
+        publisher = devnet.getRelay(0).dataDirectory();
+        reader = devnet.getRelay(1).dataDirectory();
+    }
+
+    @AfterAll
+    static void stopDevnet() throws Exception {
+        devnet.close();
+    }
+
+    @Test
+    void publishesRecordOfExactly4KibAndRefusesLargerOne() throws Exception {
+        EntryPoint entryPoint = ServiceRecordOptions.parseEntryPoint(TestService.GATEWAY + ":1");
+        String padding = "x".repeat(4096 - new ServiceRecord(List.of(entryPoint), Map.of("data", "")).getSignedSize());
+        TestService service = TestService.create(directory);
+
+        service.assertLookupReturns(reader, service.publishRecord(publisher, 1, padding));
+        runCommand(
+                        "publish",
+                        "--data-dir",
+                        publisher,
+                        "--key",
+                        service.keyFile(),
+                        "--entry-point",
+                        TestService.GATEWAY + ":1",
+                        "--option",
+                        "data=x" + padding)
+                .assertBadInput("4097", "4096");
+    }
+
+    @Test
+    void ignoresLetterCaseAndSurroundingSpacesOfAddress() throws Exception {
+        TestService service = TestService.create(directory);
+        JsonNode saved = service.publishRecord(publisher, 7, "");
+
+        JsonNode found = runJsonCommand(
+                "lookup",
+                "--data-dir",
+                reader,
+                "--client",
+                "mail",
+                " " + service.address().toUpperCase(Locale.ROOT) + "\n");
+        assertThat(found.get("version")).isEqualTo(saved.get("version"));
+    }
+
+    @Test
+    void reportsUnpublishedServiceAsNotFound() throws Exception {
+        JsonNode result = runCommand(
+                        "lookup",
+                        "--json",
+                        "--data-dir",
+                        reader,
+                        TestService.create(directory).address())
+                .assertExitCode(1)
+                .parseJson();
+
+        assertThat(result.get("status").asText()).isEqualTo("NOT_FOUND");
+        assertThat(result.get("confirmed").asBoolean()).isTrue();
+    }
+
+    @Test
+    void findsRouterRecord() throws Exception {
+        Member floodfill = devnet.members().get(0);
+
+        assertThat(runCommand("lookup", "--data-dir", reader, floodfill.key())
+                        .assertExitCode(0)
+                        .stdout())
+                .contains("FOUND", floodfill.udp());
+    }
+
+    @Test
+    void refusesSecondRouterOnSameDirectory() throws Exception {
+        runCommand("router", "--data-dir", reader).assertBadInput(reader.toString(), "in use");
+
+        assertThat(runJsonCommand("status", "--data-dir", reader).get("healthy").asBoolean())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--udp-listen, --api-listen", "--api-listen, --udp-listen"})
+    void refusesSecondRouterOnSamePort(String conflictingOption, String otherOption, @TempDir Path dataDirectory)
+            throws Exception {
+        // A devnet router has the same port number for UDP and for its API.
+        String usedEndpoint = devnet.getRelay(0).udp();
+
+        runCommand(
+                        "join",
+                        "--data-dir",
+                        dataDirectory,
+                        "--network",
+                        reader.resolve("network.toml"),
+                        conflictingOption,
+                        usedEndpoint,
+                        otherOption,
+                        LoopbackPorts.findFreeEndpoints(1).get(0))
+                .assertBadInput(usedEndpoint, "in use");
+    }
+}

@@ -1,0 +1,178 @@
+package net.redwater.netdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.redwater.netdb.router.config.ContactText;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands and errors that need no running router. */
+final class NetdbCommandTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void everyCommandHasHelp() {
+        for (String name : NetdbCommand.createCommandLine().getSubcommands().keySet()) {
+            assertThat(runCommand(name, "--help").assertExitCode(0).stdout()).startsWith("Usage: netdb " + name);
+        }
+    }
+
+    @Test
+    void completionCoversCommandsAndOptions() {
+        assertThat(runCommand("completion").assertExitCode(0).stdout())
+                .contains("create-network", "--keep-alive", "complete -F");
+    }
+
+    @Test
+    void keygenWritesPrivateFileAndNeverOverwrites() throws IOException {
+        Path keyFile = directory.resolve("service.key");
+        JsonNode result = runCommand("keygen", "--json", "--out", keyFile)
+                .assertExitCode(0)
+                .parseJson();
+
+        runCommand("keygen", "--out", keyFile).assertBadInput(keyFile.toString(), "already exists");
+        assertThat(ServiceKeyFile.read(keyFile).address())
+                .hasToString(result.get("address").asText());
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile)))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    void mistypedAddressFailsItsChecksum() throws IOException {
+        char[] address = runCommand("keygen", "--out", directory.resolve("service.key"))
+                .stdout()
+                .strip()
+                .toCharArray();
+        address[20] = address[20] == 'a' ? 'b' : 'a';
+
+        CommandResult result = runCommand("lookup", "--json", "--data-dir", directory, new String(address));
+        result.assertBadInput("checksum");
+        assertThat(result.parseJson().get("status").asText()).isEqualTo("REJECTED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', ROUTER_KEY:TUNNEL_ID",
+        ":abc, decimal",
+        ":-1, tunnel ID is -1",
+        ":4294967296, 0 to 4294967295",
+        "00:1, 66 characters"
+    })
+    void refusesInvalidEntryPoint(String suffix, String expectedMessage) {
+        runCommand("publish", "--data-dir", directory, "--key", "unused", "--entry-point", TestService.GATEWAY + suffix)
+                .assertBadInput("--entry-point", expectedMessage);
+    }
+
+    @Test
+    void reportsMissingFilesByName() {
+        runCommand("status", "--data-dir", directory).assertBadInput(directory.toString(), "router.toml");
+        runCommand(
+                        "publish",
+                        "--data-dir",
+                        directory,
+                        "--key",
+                        directory.resolve("missing.key"),
+                        "--entry-point",
+                        TestService.GATEWAY + ":1")
+                .assertBadInput("missing.key", "no such file");
+    }
+
+    @Test
+    void stoppedRouterIsUnavailable() throws IOException {
+        runCommand(
+                        "init",
+                        "--data-dir",
+                        directory,
+                        "--api-listen",
+                        LoopbackPorts.findFreeEndpoints(1).get(0))
+                .assertExitCode(0);
+
+        CommandResult result = runCommand("lookup", "--json", "--data-dir", directory, TestService.GATEWAY)
+                .assertExitCode(3);
+        assertThat(result.stderr()).contains("netdb router --data-dir " + directory);
+        assertThat(result.parseJson().get("status").asText()).isEqualTo("UNAVAILABLE");
+    }
+
+    @Test
+    void initKeepsIdentityAndRefusesContradictingOption() {
+        String contact = runCommand("init", "--data-dir", directory, "--udp-advertise", "[2001:db8::1]:7650")
+                .assertExitCode(0)
+                .stdout();
+
+        assertThat(runCommand("init", "--data-dir", directory).stdout()).isEqualTo(contact);
+        assertThat(ContactText.parse(contact).endpoint().isIpv4()).isFalse();
+        runCommand("init", "--data-dir", directory, "--floodfill", "off").assertBadInput("--floodfill", "router.toml");
+    }
+
+    @Test
+    void initRefusesAnotherNetworkForSameDirectory() {
+        List<String> contacts = IntStream.rangeClosed(1, 3)
+                .mapToObj(index -> runCommand(
+                                "init",
+                                "--data-dir",
+                                directory.resolve("founder-" + index),
+                                "--udp-advertise",
+                                "192.0.2." + index + ":7650")
+                        .stdout())
+                .toList();
+        for (String name : List.of("first.toml", "second.toml")) {
+            CommandResult result = runCommand(
+                    "create-network",
+                    "--out",
+                    directory.resolve(name),
+                    "--founder",
+                    contacts.get(0),
+                    contacts.get(1),
+                    contacts.get(2));
+            assertThat(result.assertExitCode(0).stderr()).contains("--no-address-prefix-rules");
+        }
+
+        runCommand("init", "--data-dir", directory, "--network", directory.resolve("first.toml"))
+                .assertExitCode(0);
+        runCommand("init", "--data-dir", directory, "--network", directory.resolve("first.toml"))
+                .assertExitCode(0);
+        runCommand("init", "--data-dir", directory, "--network", directory.resolve("second.toml"))
+                .assertBadInput("second.toml", "differs");
+    }
+
+    @Test
+    void refusesImpossibleDevnetSizes() {
+        runCommand("devnet", "--dir", directory, "--floodfills", 2).assertBadInput("--floodfills is 2");
+        runCommand("devnet", "--dir", directory, "--floodfills", 8, "--routers", 5)
+                .assertBadInput("--routers", "is 5, expected 8");
+    }
+
+    @Test
+    void textOutputEscapesControlCharactersOfRecord() {
+        ObjectNode record = JsonNodeFactory.instance.objectNode();
+        record.putObject("options").put("note", "a\u001b[2J\nb");
+
+        assertThat(Results.formatRecord(record)).isEqualTo("\n  option note=a\\u001b[2J\\u000ab");
+    }
+
+    private static CommandResult runCommand(Object... arguments) {
+        StringWriter stdout = new StringWriter();
+        StringWriter stderr = new StringWriter();
+        int exitCode = NetdbCommand.createCommandLine()
+                .setOut(new PrintWriter(stdout))
+                .setErr(new PrintWriter(stderr))
+                .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+        return new CommandResult(exitCode, stdout.toString(), stderr.toString());
+    }
+}

@@ -1,0 +1,19 @@
+package net.redwater.netdb.router.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.HttpResponse;
+
+/** The output of a handler. */
+sealed interface ApiResponse permits CompleteResponse, StreamingResponse {
+    /** Starts writing, on the channel's thread, and returns a future of the end of the response. */
+    ChannelFuture writeTo(Channel channel);
+
+    /** Sets the headers of every response. A cached result would be stale (R10), and would record a lookup on disk. */
+    static void setCommonHeaders(HttpResponse response, String contentType) {
+        response.headers()
+                .set("Content-Type", contentType)
+                .set("Cache-Control", "no-store")
+                .set("X-Content-Type-Options", "nosniff");
+    }
+}

@@ -1,0 +1,50 @@
+package net.redwater.netdb.router.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.router.Client;
+import net.redwater.netdb.router.Router;
+
+/** Single operations on a record: look it up, publish it once, list its replicas. */
+record RecordRoutes(Router router, NamedClients clients) {
+    void addRoutes(RouteTable routes) {
+        routes.addRoute(HttpMethod.GET, "/v1/records/*", this::lookupRecord, "client");
+        routes.addRoute(HttpMethod.POST, "/v1/records", this::publishRecord);
+        routes.addRoute(HttpMethod.GET, "/v1/replicas/*", this::listReplicas);
+    }
+
+    private CompletableFuture<ApiResponse> lookupRecord(ApiRequest request) {
+        LookupTarget target = LookupTarget.parse(request.pathParameter());
+        Client client = request.findQueryParameter("client")
+                .map(clients::getOrCreateClient)
+                .orElse(clients.getDefaultClient());
+        return client.lookup(target).thenApply(ResultJson::encodeLookup).thenApply(ResultJson::toResponse);
+    }
+
+    private CompletableFuture<ApiResponse> publishRecord(ApiRequest request) {
+        PublishRequest publish = PublishRequest.parse(request.body());
+        return router.publishOnce(publish.identity(), publish.record())
+                .thenApply(publish::encodeResult)
+                .thenApply(ResultJson::toResponse);
+    }
+
+    private CompletableFuture<ApiResponse> listReplicas(ApiRequest request) {
+        return router.getReplicas(LookupTarget.parse(request.pathParameter()).getKey())
+                .thenApply(groups -> {
+                    ObjectNode json = JsonNodeFactory.instance.objectNode();
+                    addRouterKeys(json.putArray("closest"), groups.closest());
+                    addRouterKeys(json.putArray("senior"), groups.senior());
+                    return CompleteResponse.ofJson(json);
+                });
+    }
+
+    private static void addRouterKeys(ArrayNode keys, List<Contact> contacts) {
+        contacts.forEach(contact -> keys.add(contact.routerKey().toString()));
+    }
+}

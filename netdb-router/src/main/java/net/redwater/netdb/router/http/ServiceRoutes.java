@@ -1,0 +1,71 @@
+package net.redwater.netdb.router.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import net.redwater.netdb.core.record.ServiceAddress;
+import net.redwater.netdb.router.Publication;
+import net.redwater.netdb.router.PublicationObserver;
+import net.redwater.netdb.router.PublishResult;
+import net.redwater.netdb.router.RegisteredService;
+import net.redwater.netdb.router.Router;
+
+/** Continuous publishing: of a registered service until it is withdrawn, of a publication until its client disconnects. */
+record ServiceRoutes(Router router) {
+    void addRoutes(RouteTable routes) {
+        routes.addRoute(HttpMethod.POST, "/v1/services", this::registerService);
+        routes.addRoute(HttpMethod.GET, "/v1/services", request -> listServices());
+        routes.addRoute(HttpMethod.DELETE, "/v1/services/*", this::withdrawService);
+        routes.addRoute(HttpMethod.POST, "/v1/publications", this::streamPublication);
+    }
+
+    private CompletableFuture<ApiResponse> registerService(ApiRequest request) {
+        PublishRequest publish = PublishRequest.parse(request.body());
+        return router.getServices()
+                .register(publish.identity(), publish.record())
+                .thenApply(publish::encodeResult)
+                .thenApply(ResultJson::toResponse);
+    }
+
+    private CompletableFuture<ApiResponse> listServices() {
+        return router.getServices().list().thenApply(services -> {
+            ObjectNode json = JsonNodeFactory.instance.objectNode();
+            ArrayNode entries = json.putArray("services");
+            for (RegisteredService service : services) {
+                ObjectNode entry =
+                        entries.addObject().put("address", service.address().toString());
+                ResultJson.addServiceRecord(entry, service.record(), null);
+                service.lastResult()
+                        .ifPresent(result ->
+                                entry.set("last_result", ResultJson.encodePublish(result, service.address(), null)));
+            }
+            return CompleteResponse.ofJson(json);
+        });
+    }
+
+    private CompletableFuture<ApiResponse> withdrawService(ApiRequest request) {
+        ServiceAddress address = ServiceAddress.parse(request.pathParameter());
+        return router.getServices()
+                .unregister(address)
+                .thenApply(withdrawal -> ResultJson.toResponse(withdrawal
+                        .map(result -> ResultJson.encodePublish(result, address, null))
+                        .orElseGet(() -> ResultJson.encodeError(
+                                "NOT_FOUND", "the service is not registered with this router"))));
+    }
+
+    private CompletableFuture<ApiResponse> streamPublication(ApiRequest request) {
+        PublishRequest publish = PublishRequest.parse(request.body());
+        return CompletableFuture.completedFuture(new StreamingResponse(subscriber -> {
+            PublicationObserver observer = new PublicationObserver() {
+                @Override
+                public void handleResult(PublishResult result) {
+                    subscriber.accept(publish.encodeResult(result));
+                }
+            };
+            Publication publication = router.publish(publish.identity(), publish.record(), observer);
+            return publication::close;
+        }));
+    }
+}

@@ -1,0 +1,52 @@
+package net.redwater.netdb.router.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Locale;
+import net.redwater.netdb.core.node.NodeStatus;
+import net.redwater.netdb.router.Router;
+import net.redwater.netdb.router.monitoring.Load;
+
+/** The JSON form of a router's status. */
+final class StatusJson {
+    private StatusJson() {}
+
+    /** {@code clientReady} is whether the API's default client identity has a tunnel, without which lookups wait. */
+    static ObjectNode encodeHealth(NodeStatus status, boolean clientReady) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode().put("healthy", status.isHealthy() && clientReady);
+        ArrayNode problems = json.putArray("problems");
+        status.problems().forEach(problems::add);
+        if (status.isHealthy() && !clientReady) {
+            problems.add("The default client identity has no tunnel yet.");
+        }
+        return json;
+    }
+
+    static ObjectNode encodeStatus(Router router, NodeStatus status, boolean clientReady, Load load) {
+        ObjectNode json = encodeHealth(status, clientReady)
+                .put("key", status.routerKey().toString())
+                .put("udp", router.getEndpoint().toString())
+                .put("reachability", status.reachability().name().toLowerCase(Locale.ROOT))
+                .put("role", status.role().name().toLowerCase(Locale.ROOT))
+                .put("role_reason", status.roleReason())
+                .put("probation_remaining_ms", status.probationRemainingMillis())
+                .put("clock_offset_ms", status.clockOffsetMillis());
+        json.putObject("peers")
+                .put("floodfill_count", status.table().size())
+                .put("candidate_count", status.candidatePositions().size())
+                .put("relay_count", status.knownRelayCount());
+        json.putObject("tunnels")
+                .put("own_count", status.tunnelCount())
+                .put("transit_count", status.transitTunnelCount());
+        json.putObject("load")
+                .put("sent_bytes_per_second", load.sentBytesPerSecond())
+                .put("received_bytes_per_second", load.receivedBytesPerSecond())
+                .put("bandwidth_kbytes_per_second", router.getConfig().bandwidthKbytesPerSecond())
+                .put("lookups_per_second", load.lookupsPerSecond())
+                .put("answers_per_second", load.answersPerSecond())
+                .put("busy_replies_per_second", load.busyRepliesPerSecond())
+                .put("stored_record_count", status.storedRecordCount());
+        return json;
+    }
+}

@@ -1,0 +1,44 @@
+package net.redwater.netdb.router.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+
+/** A response with one JSON document per line, which continues until the connection closes. */
+@SuppressWarnings("FutureReturnValueIgnored")
+record StreamingResponse(Source source) implements ApiResponse {
+    /** Produces the documents, on any thread. */
+    interface Source {
+        /** Starts producing, and returns the action that stops it. */
+        Runnable subscribe(Consumer<JsonNode> subscriber);
+    }
+
+    @Override
+    public ChannelFuture writeTo(Channel channel) {
+        HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        ApiResponse.setCommonHeaders(response, "application/x-ndjson");
+        HttpUtil.setTransferEncodingChunked(response, true);
+        channel.writeAndFlush(response);
+        Runnable unsubscribe = source.subscribe(document -> writeLine(channel, document));
+        return channel.closeFuture().addListener(closed -> unsubscribe.run());
+    }
+
+    /** A client that has stopped reading is disconnected, which bounds the output buffer. */
+    private static void writeLine(Channel channel, JsonNode document) {
+        if (channel.isWritable()) {
+            channel.writeAndFlush(
+                    new DefaultHttpContent(Unpooled.copiedBuffer(document + "\n", StandardCharsets.UTF_8)));
+        } else if (channel.isOpen()) {
+            channel.close();
+        }
+    }
+}

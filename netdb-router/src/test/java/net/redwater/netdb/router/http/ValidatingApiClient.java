@@ -1,0 +1,80 @@
+package net.redwater.netdb.router.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A client that takes methods, paths and authentication from the API description, and validates each exchange. */
+final class ValidatingApiClient {
+    private final HttpClient client =
+            HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+    private final ApiDescription description = new ApiDescription();
+    private final URI baseUri;
+    private final String token;
+
+    ValidatingApiClient(HttpApiServer server, String token) throws IOException {
+        this.baseUri = URI.create("http://" + server.getEndpoint());
+        this.token = token;
+    }
+
+    JsonNode callOperation(String operationId, int expectedStatus) throws Exception {
+        return callOperation(operationId, "", null, expectedStatus);
+    }
+
+    JsonNode callOperation(String operationId, String pathParameter, int expectedStatus) throws Exception {
+        return callOperation(operationId, pathParameter, null, expectedStatus);
+    }
+
+    JsonNode callOperation(String operationId, JsonNode body, int expectedStatus) throws Exception {
+        if (expectedStatus == 200) {
+            description.assertValidRequest(operationId, body);
+        }
+        return callOperation(operationId, "", body, expectedStatus);
+    }
+
+    /** Returns the response's JSON, its text as a JSON string, or the first document of a stream. */
+    private JsonNode callOperation(String operationId, String pathParameter, JsonNode body, int expectedStatus)
+            throws Exception {
+        ApiDescription.Operation operation = description.getOperation(operationId);
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        baseUri.resolve(operation.pathTemplate().replaceFirst("\\{.*}", pathParameter)))
+                .method(
+                        operation.method(),
+                        body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
+        if (!operation.definition().has("security")) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        HttpResponse<Stream<String>> response = client.send(request.build(), BodyHandlers.ofLines());
+        try (Stream<String> lines = response.body()) {
+            JsonNode document =
+                    response.headers().firstValue("Content-Type").orElseThrow().endsWith("json")
+                            ? new ObjectMapper().readTree(lines.findFirst().orElseThrow())
+                            : JsonNodeFactory.instance.textNode(lines.collect(Collectors.joining("\n")));
+            assertThat(response.statusCode())
+                    .as("status of %s with %s", operationId, document)
+                    .isEqualTo(expectedStatus);
+            description.assertValidResponse(
+                    operationId,
+                    expectedStatus,
+                    name -> response.headers().firstValue(name).orElse(null),
+                    document);
+            return document;
+        }
+    }
+
+    /** Fetches a path outside the description, without the token. */
+    HttpResponse<String> fetchPage(String path) throws Exception {
+        return client.send(HttpRequest.newBuilder(baseUri.resolve(path)).build(), BodyHandlers.ofString());
+    }
+}
