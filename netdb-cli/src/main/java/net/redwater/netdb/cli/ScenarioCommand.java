@@ -8,6 +8,8 @@ import picocli.CommandLine.Command;
         description = "Run a network under load and faults, and check every answer.",
         subcommands = {
             ScenarioRunCommand.class,
+            ScenarioSimulateCommand.class,
+            ScenarioExploreCommand.class,
             ScenarioRunHostCommand.class,
             ScenarioGrindCommand.class,
             ScenarioMergePublishesCommand.class,

@@ -12,7 +12,7 @@ import net.redwater.netdb.testbed.scenario.Interval;
 import org.jspecify.annotations.Nullable;
 
 /** What an operating system does for a router from one start to its crash: clocks, timers, suspension and the kill. */
-final class RouterProcess implements Clock, Scheduler {
+public final class RouterProcess implements Clock, Scheduler {
     /** About what a default Linux socket buffer holds while its process is stopped. */
     private static final int MAX_BUFFERED_DATAGRAM_COUNT = 128;
 
@@ -22,7 +22,7 @@ final class RouterProcess implements Clock, Scheduler {
     private int bufferedDatagramCount;
     private boolean killed;
 
-    RouterProcess(RouterHost host, long clockOffsetMillis) {
+    public RouterProcess(RouterHost host, long clockOffsetMillis) {
         this.host = host;
         this.clockOffsetMillis = clockOffsetMillis;
     }
@@ -46,7 +46,7 @@ final class RouterProcess implements Clock, Scheduler {
     }
 
     /** Returns {@code disk} with callbacks that wait while the process is paused, and never run after it is killed. */
-    Storage mountDisk(Storage disk) {
+    public Storage mountDisk(Storage disk) {
         return new Storage() {
             @Override
             public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
@@ -75,17 +75,17 @@ final class RouterProcess implements Clock, Scheduler {
     }
 
     /** Like {@link #runTask}, but drops the datagram if the socket buffer of a paused process is full. */
-    void deliverDatagram(Runnable handler) {
+    public void deliverDatagram(Runnable handler) {
         if (!isPaused() || bufferedDatagramCount++ < MAX_BUFFERED_DATAGRAM_COUNT) {
             runTask(handler);
         }
     }
 
-    boolean isPaused() {
+    public boolean isPaused() {
         return suspendedTasks != null;
     }
 
-    void setPaused(boolean paused) {
+    public void setPaused(boolean paused) {
         List<Runnable> tasks = suspendedTasks;
         if (paused && tasks == null) {
             suspendedTasks = new ArrayList<>();
@@ -96,7 +96,7 @@ final class RouterProcess implements Clock, Scheduler {
         }
     }
 
-    void kill() {
+    public void kill() {
         killed = true;
         suspendedTasks = null;
     }

@@ -30,9 +30,14 @@ public final class LinkModel {
         }
         this.delaySeed = SeedMixer.deriveSeed(seed, -1);
         this.lossSeed = SeedMixer.deriveSeed(seed, -2);
-        this.minOneWayDelayMicros = Math.round(minRttMillis * ONE_WAY_MICROS_PER_RTT_MILLI);
-        this.maxOneWayDelayMicros = Math.round(maxRttMillis * ONE_WAY_MICROS_PER_RTT_MILLI);
+        this.minOneWayDelayMicros = toOneWayDelayMicros(minRttMillis);
+        this.maxOneWayDelayMicros = toOneWayDelayMicros(maxRttMillis);
         this.lossProbability = lossPercent / 100;
+    }
+
+    /** Returns the one-way delay of a link whose round-trip time is {@code rttMillis}. */
+    public static long toOneWayDelayMicros(double rttMillis) {
+        return Math.round(rttMillis * ONE_WAY_MICROS_PER_RTT_MILLI);
     }
 
     /** Returns the propagation delay between two routers, which is the same in both directions. */

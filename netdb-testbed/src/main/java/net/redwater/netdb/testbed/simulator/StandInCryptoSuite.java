@@ -9,12 +9,15 @@ import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A fast, <b>insecure</b> substitute for the production primitives, built on a 64-bit checksum. All sizes are the real
  * ones, and a wrong key, nonce or bit is detected. Signatures and shared secrets follow from public keys alone, so it
- * resists only attackers that keep to the {@link CryptoSuite} interface. Stateless and thread-safe.
+ * resists only attackers that keep to the {@link CryptoSuite} interface.
+ *
+ * <p>{@link #hash} is the real SHA-256, because the history checker derives routing keys by itself.
  */
 public final class StandInCryptoSuite implements CryptoSuite {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -22,11 +25,12 @@ public final class StandInCryptoSuite implements CryptoSuite {
     /** The odd integer nearest to 2^64 divided by the golden ratio. */
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-    private static final long HASH_DOMAIN = mixBits(1);
-    private static final long HMAC_DOMAIN = mixBits(2);
-    private static final long SIGNING_DOMAIN = mixBits(3);
-    private static final long AGREEMENT_DOMAIN = mixBits(4);
-    private static final long CIPHER_DOMAIN = mixBits(5);
+    private static final long HMAC_DOMAIN = mixBits(1);
+    private static final long SIGNING_DOMAIN = mixBits(2);
+    private static final long AGREEMENT_DOMAIN = mixBits(3);
+    private static final long CIPHER_DOMAIN = mixBits(4);
+
+    private final CryptoSuite standardSuite = new StandardCryptoSuite();
 
     private record StandInKeyPair(byte[] publicKey) implements AgreementKeyPair {
         @Override
@@ -37,12 +41,14 @@ public final class StandInCryptoSuite implements CryptoSuite {
 
     @Override
     public byte[] hash(byte[]... parts) {
-        return computeDigest(HASH_DOMAIN, parts);
+        return standardSuite.hash(parts);
     }
 
     @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
-        return computeDigest(absorbBytes(HMAC_DOMAIN, key), parts);
+        // As with the real HMAC, the result must not depend on how the input is split into parts.
+        byte[] message = parts.length == 1 ? parts[0] : concatenateParts(parts);
+        return expandState(absorbBytes(absorbBytes(HMAC_DOMAIN, key), message), HASH_BYTES);
     }
 
     @Override
@@ -116,11 +122,6 @@ public final class StandInCryptoSuite implements CryptoSuite {
 
     private static byte[] computeSignature(byte[] publicKey, byte[] message) {
         return expandState(absorbBytes(absorbBytes(SIGNING_DOMAIN, publicKey), message), SIGNATURE_BYTES);
-    }
-
-    /** As with SHA-256, the result must not depend on how the input is split into parts. */
-    private static byte[] computeDigest(long state, byte[][] parts) {
-        return expandState(absorbBytes(state, parts.length == 1 ? parts[0] : concatenateParts(parts)), HASH_BYTES);
     }
 
     private static byte[] concatenateParts(byte[][] parts) {

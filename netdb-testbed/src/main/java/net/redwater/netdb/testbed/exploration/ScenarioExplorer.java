@@ -1,0 +1,105 @@
+package net.redwater.netdb.testbed.exploration;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.Findings;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
+import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import org.jspecify.annotations.Nullable;
+
+/** Simulates generated scenarios in parallel, each on one thread. */
+public final class ScenarioExplorer {
+    /** Observes an exploration. Calls come from worker threads, one at a time. */
+    @FunctionalInterface
+    public interface Listener {
+        /** Reports that one more scenario has ended; {@code failure} is null if it passed. */
+        void handleCompletion(int completedCount, @Nullable SeedFailure failure);
+    }
+
+    private final Listener listener;
+    private final AtomicLong nextOffset = new AtomicLong();
+    private final List<SeedFailure> failures = new ArrayList<>();
+    private int completedCount;
+
+    private ScenarioExplorer(Listener listener) {
+        this.listener = listener;
+    }
+
+    /** Simulates {@code count} consecutive seeds, and returns the failures ordered by seed. */
+    public static List<SeedFailure> exploreSeeds(long firstSeed, int count, int threadCount, Listener listener) {
+        ScenarioExplorer explorer = new ScenarioExplorer(listener);
+        ForkJoinPool pool = new ForkJoinPool(threadCount);
+        try {
+            List<ForkJoinTask<?>> workers = new ArrayList<>();
+            for (int index = 0; index < threadCount; index++) {
+                workers.add(pool.submit(() -> explorer.runWorker(firstSeed, count)));
+            }
+            workers.forEach(ForkJoinTask::join);
+        } finally {
+            pool.shutdownNow();
+        }
+        return explorer.failures.stream()
+                .sorted(Comparator.comparingLong(SeedFailure::seed))
+                .toList();
+    }
+
+    /** Simulates the scenario of {@code seed}. It fails on a violation, a stalled setup or an exception. */
+    public static Optional<SeedFailure> checkSeed(long seed) {
+        Scenario scenario = ScenarioFile.parse("seed " + seed, ScenarioGenerator.generateScenario(seed));
+        try {
+            return findViolation(
+                    seed, ScenarioSimulation.run(scenario).report().getResults().findings());
+        } catch (RuntimeException | AssertionError exception) {
+            String origin = Arrays.stream(exception.getStackTrace())
+                    .limit(1)
+                    .map(frame -> " at " + frame)
+                    .collect(Collectors.joining());
+            return Optional.of(new SeedFailure(
+                    seed,
+                    FaultPattern.fromSeed(seed),
+                    exception.getClass().getSimpleName(),
+                    exception.getMessage() + origin));
+        }
+    }
+
+    private static Optional<SeedFailure> findViolation(long seed, Findings findings) {
+        List<FindingKind> kinds = Stream.of(FindingKind.values())
+                .filter(kind -> kind.isViolation() && findings.getCount(kind) > 0)
+                .toList();
+        String cause =
+                kinds.stream().map(kind -> kind.name().toLowerCase(Locale.ROOT)).collect(Collectors.joining("+"));
+        return kinds.stream()
+                .findFirst()
+                .map(kind -> new SeedFailure(
+                        seed,
+                        FaultPattern.fromSeed(seed),
+                        cause,
+                        findings.getDescriptions(kind).get(0)));
+    }
+
+    private void runWorker(long firstSeed, int count) {
+        for (long offset = nextOffset.getAndIncrement();
+                offset < count && !Thread.currentThread().isInterrupted();
+                offset = nextOffset.getAndIncrement()) {
+            recordCompletion(checkSeed(firstSeed + offset).orElse(null));
+        }
+    }
+
+    private synchronized void recordCompletion(@Nullable SeedFailure failure) {
+        if (failure != null) {
+            failures.add(failure);
+        }
+        listener.handleCompletion(++completedCount, failure);
+    }
+}

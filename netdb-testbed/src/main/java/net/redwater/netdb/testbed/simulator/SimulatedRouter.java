@@ -1,0 +1,205 @@
+package net.redwater.netdb.testbed.simulator;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RecordBody;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Metrics;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testbed.driver.RouterHost;
+import net.redwater.netdb.testbed.driver.RouterProcess;
+import net.redwater.netdb.testbed.hostile.Misbehavior;
+import net.redwater.netdb.testbed.network.RouterLink;
+import org.jspecify.annotations.Nullable;
+
+/** One router of a {@link SimulatedNetwork}. Its identity, address and disk outlive its crashes. */
+public final class SimulatedRouter {
+    /** The state from one start to the next crash. */
+    private record Instance(
+            RouterProcess process, RouterNode node, DirectoryClient client, Map<RecordKey, Publisher> publishers) {}
+
+    private final SimulatedNetwork network;
+    private final int index;
+    private final RouterHost host;
+    private final RouterIdentity identity;
+    private final RouterLink link;
+    private final Misbehavior misbehavior;
+    private final Metrics metrics = new Metrics();
+    private NodeOptions options;
+    private long clockOffsetMillis;
+    private int diskIndex;
+    private int diskCount = 1;
+    private @Nullable Instance instance;
+
+    SimulatedRouter(
+            SimulatedNetwork network, int index, RouterHost host, RouterIdentity identity, NodeOptions options) {
+        this.network = network;
+        this.index = index;
+        this.host = host;
+        this.identity = identity;
+        this.options = options;
+        link = network.linkModel.createLink(index, options.reachability() == Reachability.FIREWALLED, 0);
+        misbehavior = new Misbehavior(host.getRandom().nextLong());
+        host.start(this::handleDatagram, () -> {});
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public RouterIdentity getIdentity() {
+        return identity;
+    }
+
+    public Contact getContact() {
+        return Contact.of(identity, options.endpoint());
+    }
+
+    /** Returns the running node, or throws {@link IllegalStateException} if the router is stopped. */
+    public RouterNode getNode() {
+        return getInstance().node();
+    }
+
+    /** Returns the switches that make this router a hostile floodfill or relay. */
+    public Misbehavior getMisbehavior() {
+        return misbehavior;
+    }
+
+    /** Returns the counters of all of the router's runs together. */
+    public Metrics getMetrics() {
+        return metrics;
+    }
+
+    /** Returns whether the router is started and not paused. */
+    public boolean isActive() {
+        return instance != null && !instance.process().isPaused();
+    }
+
+    /** Sets the wall clock minus true time, from the next {@link #start} on. */
+    public void setClockOffsetMillis(long clockOffsetMillis) {
+        this.clockOffsetMillis = clockOffsetMillis;
+    }
+
+    /** Changes the node's options from the next {@link #start} on. The machine's address and NAT stay as they are. */
+    public void updateOptions(UnaryOperator<NodeOptions> update) {
+        options = update.apply(options);
+    }
+
+    /** Starts a node from the current disk, after crashing a running one. Does not advance time. */
+    public void start() {
+        crash();
+        RouterProcess process = new RouterProcess(host, clockOffsetMillis);
+        Storage storage = process.mountDisk(host.openDisk(diskIndex));
+        Environment environment = network.customizer.customizeEnvironment(
+                index,
+                misbehavior.decorateEnvironment(new Environment(
+                        process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics)));
+        Interceptors interceptors = misbehavior.install(
+                environment,
+                network.getDefinition().parameters(),
+                network.customizer.createInterceptors(index, environment));
+        RouterNode node = new RouterNode(environment, network.getDefinition(), identity, options, interceptors);
+        node.start();
+        instance = new Instance(process, node, node.createClient("default"), new HashMap<>());
+    }
+
+    /** Stops the router, losing its memory and its unsynced writes. */
+    public void crash() {
+        if (instance != null) {
+            instance.process().kill();
+            instance = null;
+            host.discardUnsyncedWrites();
+        }
+    }
+
+    /** Suspends or resumes timers, storage callbacks and datagram delivery. Clocks keep running. */
+    public void setPaused(boolean paused) {
+        getInstance().process().setPaused(paused);
+    }
+
+    /** Copies the synced contents of the disk, and returns the ID to pass to {@link #restoreBackup}. */
+    public int createBackup() {
+        host.copyDisk(diskIndex, diskCount);
+        return diskCount++;
+    }
+
+    /** Crashes the router and replaces its disk with a backup. */
+    public void restoreBackup(int backupId) {
+        eraseDisk();
+        host.copyDisk(backupId, diskIndex);
+    }
+
+    /** Crashes the router and replaces its disk with an empty one. */
+    public void eraseDisk() {
+        crash();
+        diskIndex = diskCount++;
+    }
+
+    /** Returns the node's publisher of {@code service}, which is created on first use after each start. */
+    public Publisher getPublisher(ServiceIdentity service) {
+        return getInstance()
+                .publishers()
+                .computeIfAbsent(service.address().getKey(), unused -> getNode().createPublisher(service));
+    }
+
+    /** Returns the client identity that {@link #lookup} uses. */
+    public DirectoryClient getClient() {
+        return getInstance().client();
+    }
+
+    /** Publishes once, and advances time until the result arrives. */
+    public OperationResult publish(ServiceIdentity service, RecordBody body) {
+        return network.awaitResult(callback -> getPublisher(service).publish(body, callback));
+    }
+
+    /** Looks {@code target} up, and advances time until the result arrives. */
+    public OperationResult lookup(LookupTarget target) {
+        return network.awaitResult(callback -> getClient().lookup(target, callback));
+    }
+
+    @Override
+    public String toString() {
+        return "router " + index;
+    }
+
+    private Instance getInstance() {
+        if (instance == null) {
+            throw new IllegalStateException(this + " is stopped");
+        }
+        return instance;
+    }
+
+    private void sendDatagram(Endpoint destination, byte[] datagram) {
+        SimulatedRouter peer = network.findRouter(destination);
+        if (peer != null) {
+            long delayMicros = link.transmit(peer.index, datagram.length, host.getTimeMicros());
+            if (delayMicros != RouterLink.DROPPED) {
+                host.send(peer.index, datagram, delayMicros);
+            }
+        }
+    }
+
+    private void handleDatagram(int sourceIndex, byte[] datagram) {
+        Instance current = instance;
+        if (current != null && link.acceptsFrom(sourceIndex, host.getTimeMicros())) {
+            Endpoint source = SimulatedHost.getEndpoint(sourceIndex);
+            current.process()
+                    .deliverDatagram(
+                            () -> misbehavior.filterDatagram(source, datagram, current.node()::handleDatagram));
+        }
+    }
+}
