@@ -1,0 +1,97 @@
+package net.redwater.netdb.testbed.hostile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each mode must be tolerated from a minority, and must do damage from a majority, or it would test nothing. */
+class MisbehaviorTest {
+    private final SimulatedNetwork network = SimulatedNetwork.builder().start();
+    private final ServiceIdentity service = network.createService();
+    private final SimulatedRouter publisher = network.getRouter(22);
+    private final SimulatedRouter reader = network.getRouter(23);
+    private final List<SimulatedRouter> floodfills = network.getRouters().subList(0, 12);
+
+    @ParameterizedTest
+    @EnumSource
+    void twoHostileReplicasNeitherHideNorShadowARecord(MisbehaviorMode mode) {
+        setFloodfillMode(network.getClosestReplicas(service.address()).subList(0, 2), mode);
+
+        assertNewVersionsAreFound();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void hostileRelayFailsNoOperation(MisbehaviorMode mode) {
+        network.getRouter(15).getMisbehavior().setRelayMode(mode);
+
+        assertNewVersionsAreFound();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROP", "STALL", "NOT_FOUND", "FORGE", "BUSY"})
+    void recordIsHiddenOnlyWhileAllFloodfillsAreHostile(MisbehaviorMode mode) {
+        ServiceRecord record = publishRecord();
+
+        setFloodfillMode(floodfills, mode);
+        assertThat(reader.lookup(service.address())).isNotInstanceOf(OperationResult.Found.class);
+        setFloodfillMode(floodfills, null);
+        network.advanceTime(10_000);
+
+        assertLookupReturns(record);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALE", "ACK_AND_DROP"})
+    void olderVersionIsServedIfAllFloodfillsAreHostile(MisbehaviorMode mode) {
+        ServiceRecord olderRecord = publishRecord();
+
+        setFloodfillMode(floodfills, mode);
+        publishRecord();
+
+        assertLookupReturns(olderRecord);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROP", "STALL", "ACK_AND_DROP", "NOT_FOUND", "FORGE"})
+    void lookupIsUnavailableIfAllRelaysAreHostile(MisbehaviorMode mode) {
+        publishRecord();
+
+        network.getRouters()
+                .subList(0, reader.getIndex())
+                .forEach(router -> router.getMisbehavior().setRelayMode(mode));
+
+        assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    private void assertNewVersionsAreFound() {
+        for (int count = 0; count < 20; count++) {
+            assertLookupReturns(publishRecord());
+        }
+    }
+
+    private ServiceRecord publishRecord() {
+        ServiceRecord record = network.createRecord();
+        assertThat(publisher.publish(service, record)).isInstanceOf(OperationResult.Saved.class);
+        return record;
+    }
+
+    private void assertLookupReturns(ServiceRecord expected) {
+        assertThat(reader.lookup(service.address()))
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(found.body()).isEqualTo(expected));
+    }
+
+    private static void setFloodfillMode(List<SimulatedRouter> routers, @Nullable MisbehaviorMode mode) {
+        routers.forEach(router -> router.getMisbehavior().setFloodfillMode(mode));
+    }
+}
