@@ -3,24 +3,37 @@ package net.redwater.netdb.core.membership;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
-/** Measures the local clock against the peers', for the operator's information only: nothing is adjusted by it. */
+/** The median of the latest differences between the local clock and the peers' unadjusted clocks. */
 final class ClockOffsetEstimator {
-    private static final int MAX_SAMPLE_COUNT = 15;
+    /** Three polls' worth, so that a plain router's status shows a clock step within a minute. */
+    private static final int POLL_SAMPLE_COUNT = 15;
 
-    private final long[] offsets = new long[MAX_SAMPLE_COUNT];
-    private int sampleCount;
-    private int nextIndex;
+    /** A minute of heartbeats, which puts the median of clocks that are off by up to 20 s within about 3 s. */
+    private static final int HEARTBEAT_SAMPLE_COUNT = 63;
 
-    void addSample(long offsetMillis) {
-        offsets[nextIndex] = offsetMillis;
-        nextIndex = (nextIndex + 1) % MAX_SAMPLE_COUNT;
-        sampleCount = Math.min(sampleCount + 1, MAX_SAMPLE_COUNT);
+    private long[] offsets = {};
+    private long medianMillis;
+
+    void addPollSample(long offsetMillis) {
+        addSample(offsetMillis, Math.max(POLL_SAMPLE_COUNT, offsets.length));
+    }
+
+    void addHeartbeatSample(long offsetMillis) {
+        addSample(offsetMillis, HEARTBEAT_SAMPLE_COUNT);
     }
 
     OptionalLong getMedianMillis() {
-        return Arrays.stream(offsets, 0, sampleCount)
-                .sorted()
-                .skip(sampleCount / 2)
-                .findFirst();
+        return offsets.length == 0 ? OptionalLong.empty() : OptionalLong.of(medianMillis);
+    }
+
+    private void addSample(long offsetMillis, int maxSampleCount) {
+        if (offsets.length < maxSampleCount) {
+            offsets = Arrays.copyOf(offsets, offsets.length + 1);
+        }
+        System.arraycopy(offsets, 0, offsets, 1, offsets.length - 1);
+        offsets[0] = offsetMillis;
+        long[] sortedOffsets = offsets.clone();
+        Arrays.sort(sortedOffsets);
+        medianMillis = sortedOffsets[sortedOffsets.length / 2];
     }
 }

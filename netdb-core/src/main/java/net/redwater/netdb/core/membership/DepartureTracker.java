@@ -24,19 +24,19 @@ final class DepartureTracker {
     /** For this long after a reply, reports about a member are taken as outdated or false. */
     private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
 
-    /** Times are monotonic, except {@code removalWallMillis}. */
+    /** Times are monotonic, except {@code removalSlotMillis}. */
     private static final class Suspect {
         final Member member;
-        long removalWallMillis;
+        long removalSlotMillis;
         long probeMillis;
         long firstFailureMillis;
         long lastFailureMillis;
         int failureCount;
         boolean cleared;
 
-        Suspect(Member member, long removalWallMillis, long probeMillis) {
+        Suspect(Member member, long removalSlotMillis, long probeMillis) {
             this.member = member;
-            this.removalWallMillis = removalWallMillis;
+            this.removalSlotMillis = removalSlotMillis;
             this.probeMillis = probeMillis;
         }
 
@@ -61,21 +61,21 @@ final class DepartureTracker {
     void handleHeartbeat(Contact peer, @Nullable ProbeReply reply) {
         Suspect suspect = suspects.get(peer.getPosition());
         if (!isServing(reply) && (suspect == null || suspect.cleared)) {
-            addSuspect(peer.getPosition(), Schedule.roundUpToSlot(context.getWallMillis() + REMOVAL_DELAY_MILLIS));
+            addSuspect(peer.getPosition(), Schedule.roundUpToSlot(context.getSlotClockMillis() + REMOVAL_DELAY_MILLIS));
         } else if (isServing(reply) && suspect != null) {
             recordProbe(suspect, reply);
         }
     }
 
     void handleReport(Gossip.DepartureReport report) {
-        long latestMillis = Schedule.roundUpToSlot(context.getWallMillis()
+        long latestMillis = Schedule.roundUpToSlot(context.getSlotClockMillis()
                 + REMOVAL_DELAY_MILLIS
                 + context.getParameters().maxClockSkewMillis());
         Suspect suspect = suspects.get(report.position());
         if (suspect == null) {
             addSuspect(report.position(), Math.min(report.removalMillis(), latestMillis));
         } else {
-            suspect.removalWallMillis = Math.min(suspect.removalWallMillis, report.removalMillis());
+            suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
         }
     }
 
@@ -88,12 +88,12 @@ final class DepartureTracker {
     /** Sends the probes that are due. The frequent final probes are sent only if {@code removalAllowed}. */
     void probeSuspects(boolean removalAllowed) {
         long nowMillis = context.getMonotonicMillis();
-        long nextSlotMillis = context.getWallMillis() + Schedule.SLOT_MILLIS;
+        long nextSlotMillis = context.getSlotClockMillis() + Schedule.SLOT_MILLIS;
         suspects.values()
                 .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
         List<Suspect> dueSuspects = new ArrayList<>();
         for (Suspect suspect : suspects.values()) {
-            boolean removalNear = removalAllowed && suspect.removalWallMillis <= nextSlotMillis;
+            boolean removalNear = removalAllowed && suspect.removalSlotMillis <= nextSlotMillis;
             long intervalMillis = removalNear ? FINAL_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
             if (!suspect.cleared
                     && nowMillis - suspect.probeMillis >= intervalMillis
@@ -109,7 +109,7 @@ final class DepartureTracker {
     List<Gossip.DepartureReport> getReports() {
         return suspects.values().stream()
                 .filter(Suspect::isSilent)
-                .map(suspect -> new Gossip.DepartureReport(suspect.member.getPosition(), suspect.removalWallMillis))
+                .map(suspect -> new Gossip.DepartureReport(suspect.member.getPosition(), suspect.removalSlotMillis))
                 .toList();
     }
 
@@ -119,7 +119,7 @@ final class DepartureTracker {
      */
     List<Member> getDueMembers(long slotMillis, long connectedSinceMillis) {
         long nowMillis = context.getMonotonicMillis();
-        return findMembers(suspect -> suspect.removalWallMillis <= slotMillis
+        return findMembers(suspect -> suspect.removalSlotMillis <= slotMillis
                 && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
                 && nowMillis - suspect.lastFailureMillis <= MAX_EVIDENCE_AGE_MILLIS);
     }
@@ -137,11 +137,11 @@ final class DepartureTracker {
                 .toList();
     }
 
-    private void addSuspect(long position, long removalWallMillis) {
+    private void addSuspect(long position, long removalSlotMillis) {
         Member member = local.getRoster().findMember(position);
         if (member != null && position != context.getOwnPosition()) {
             long probeMillis = context.getMonotonicMillis() - PROBE_INTERVAL_MILLIS;
-            suspects.put(position, new Suspect(member, removalWallMillis, probeMillis));
+            suspects.put(position, new Suspect(member, removalSlotMillis, probeMillis));
         }
     }
 

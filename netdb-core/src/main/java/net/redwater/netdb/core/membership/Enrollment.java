@@ -99,11 +99,11 @@ final class Enrollment {
 
     /** Postpones the activation if it has passed, or if too little time is left for everyone to learn of it (R8). */
     private Member scheduleActivation(Member member) {
-        long wallMillis = context.getWallMillis();
+        long nowMillis = context.getSlotClockMillis();
         long noticeMillis = announcer != null && announcer.isAdmitted() ? 0 : Schedule.LISTING_LEAD_MILLIS;
-        return member.activationMillis() > wallMillis + noticeMillis
+        return member.activationMillis() > nowMillis + noticeMillis
                 ? member
-                : new Member(member.floodfill(), Schedule.getEarliestActivationMillis(wallMillis));
+                : new Member(member.floodfill(), Schedule.getEarliestActivationMillis(nowMillis));
     }
 
     private Member createEntry() {
@@ -115,7 +115,7 @@ final class Enrollment {
                 Schedule.roundUpToSlot(wallMillis + context.getParameters().probationMillis());
         return new Member(
                 new Floodfill(contact, wallMillis),
-                Math.max(probationEndMillis, Schedule.getEarliestActivationMillis(wallMillis)));
+                Math.max(probationEndMillis, Schedule.getEarliestActivationMillis(context.getSlotClockMillis())));
     }
 
     private void restartProbation() {

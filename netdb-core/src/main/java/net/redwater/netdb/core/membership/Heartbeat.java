@@ -39,10 +39,12 @@ final class Heartbeat {
         if (peers.isEmpty()) {
             return;
         }
+        long sendWallMillis = context.getWallMillis();
         Cancellable escalation = context.schedule(ESCALATION_DELAY_MILLIS, this::escalate);
         prober.probeEach(peers, Function.identity(), (peer, reply) -> {
             if (reply != null) {
                 escalation.cancel();
+                context.clockOffsets().addHeartbeatSample(sendWallMillis - reply.wallMillis());
                 connectivity.recordContact();
             }
             callback.accept(peer, reply);

@@ -40,7 +40,7 @@ final class LastingLoss {
             return;
         }
         List<Contact> contacts = lostMembers.stream().map(Member::getContact).toList();
-        RosterPoll poll = new RosterPoll(context, local, new ClockOffsetEstimator(), result -> {
+        RosterPoll poll = new RosterPoll(context, local, result -> {
             if (result.delta() != null) {
                 callback.accept(result.delta());
             }

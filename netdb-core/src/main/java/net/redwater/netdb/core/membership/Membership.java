@@ -34,7 +34,6 @@ public final class Membership implements MembershipView, RequestHandler {
     private final RosterServer server;
     private final Prober prober;
     private final ConnectivityMonitor connectivity;
-    private final ClockOffsetEstimator clockOffsets = new ClockOffsetEstimator();
     private final RosterRefresher refresher;
     private final Enrollment enrollment;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -49,14 +48,15 @@ public final class Membership implements MembershipView, RequestHandler {
             RouterIdentity identity,
             Channel directChannel,
             MembershipCache cache) {
-        context = new MembershipContext(environment, network, identity, directChannel, cache);
+        context =
+                new MembershipContext(environment, network, identity, directChannel, cache, new ClockOffsetEstimator());
         store = new MembershipStore(context);
         timeline = new TableTimeline(context, this::notifyListeners);
         local = new LocalRoster(context, store, timeline);
         server = new RosterServer(context, local);
         prober = new Prober(context);
         connectivity = new ConnectivityMonitor(context, local, prober, this::handleIsolationChange);
-        refresher = new RosterRefresher(context, local, clockOffsets, this::handlePollResult);
+        refresher = new RosterRefresher(context, local, this::handlePollResult);
         enrollment = new Enrollment(context, local, store);
     }
 
@@ -121,7 +121,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 state == FloodfillState.CANDIDATE ? getProbationLeftMillis() : 0,
                 getTable().size(),
                 getCandidatePositions(),
-                clockOffsets.getMedianMillis(),
+                context.clockOffsets().getMedianMillis(),
                 isReady(),
                 isIsolated());
     }
@@ -177,8 +177,9 @@ public final class Membership implements MembershipView, RequestHandler {
 
     private void handleProbe(IncomingRequest request) {
         long gossipChecksum = maintainer == null ? 0 : maintainer.getGossip().getChecksum();
-        request.reply(
-                new ProbeReply(enrollment.isOptedOut(), enrollment.getClaimedId(), gossipChecksum).encode(), null);
+        ProbeReply reply = new ProbeReply(
+                enrollment.isOptedOut(), context.getWallMillis(), enrollment.getClaimedId(), gossipChecksum);
+        request.reply(reply.encode(), null);
     }
 
     private void dispatchToMaintainer(IncomingRequest request, Consumer<RosterMaintainer> handler) {

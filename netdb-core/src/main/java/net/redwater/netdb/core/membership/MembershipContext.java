@@ -26,13 +26,24 @@ record MembershipContext(
         NetworkDefinition network,
         RouterIdentity identity,
         Channel channel,
-        MembershipCache cache) {
+        MembershipCache cache,
+        ClockOffsetEstimator clockOffsets) {
 
     /** Deltas from this many peers are the majority of the largest poll. */
     private static final int MAX_ATTACHMENT_COUNT = 8;
 
     long getWallMillis() {
         return environment.clock().getWallTimeMillis();
+    }
+
+    /**
+     * Returns the peers' median wall time, within the tolerated skew of the local clock. It only aligns the slots in which
+     * floodfills edit their rosters; ages, activations and records always follow the local clock.
+     */
+    long getSlotClockMillis() {
+        long maxSkewMillis = getParameters().maxClockSkewMillis();
+        long offsetMillis = clockOffsets.getMedianMillis().orElse(0);
+        return getWallMillis() - Math.max(-maxSkewMillis, Math.min(maxSkewMillis, offsetMillis));
     }
 
     long getMonotonicMillis() {

@@ -10,10 +10,11 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param memberId the ID of the entry that the router claims, or 0
  * @param gossipChecksum a checksum of the router's {@link Gossip}, or 0 if that is empty
  */
-record ProbeReply(boolean optedOut, long memberId, long gossipChecksum) {
+record ProbeReply(boolean optedOut, long wallMillis, long memberId, long gossipChecksum) {
     static ProbeReply decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        ProbeReply reply = new ProbeReply(reader.readBoolean(), reader.readLong(), reader.readLong());
+        ProbeReply reply =
+                new ProbeReply(reader.readBoolean(), Member.readTime(reader), reader.readLong(), reader.readLong());
         reader.requireEnd();
         return reply;
     }
@@ -21,6 +22,7 @@ record ProbeReply(boolean optedOut, long memberId, long gossipChecksum) {
     byte[] encode() {
         return new ByteWriter()
                 .writeBoolean(optedOut)
+                .writeLong(wallMillis)
                 .writeLong(memberId)
                 .writeLong(gossipChecksum)
                 .toByteArray();

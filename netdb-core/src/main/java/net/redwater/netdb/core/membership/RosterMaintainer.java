@@ -101,8 +101,7 @@ final class RosterMaintainer {
         LastingLoss loss = lastingLoss;
         previousPollChanges = fresh ? new HashSet<>(delta.changes()) : Set.of();
         return new RosterDelta(delta.changes().stream()
-                .filter(change ->
-                        !fresh || repeatedChanges.contains(change) || change.position() == context.getOwnPosition())
+                .filter(change -> !fresh || repeatedChanges.contains(change) || isUrgent(change))
                 .filter(change -> loss == null || !loss.isVetoed(change))
                 .toList());
     }
@@ -120,6 +119,15 @@ final class RosterMaintainer {
         departures.handleRosterChange();
     }
 
+    /** A change to this router's own entry cannot wait, nor can a missed listing whose activation is near (R8). */
+    private boolean isUrgent(RosterDelta.Change change) {
+        Member member = change.member();
+        return change.position() == context.getOwnPosition()
+                || (member != null
+                        && member.activationMillis() > slotMillis
+                        && member.activationMillis() <= slotMillis + Schedule.LISTING_LEAD_MILLIS);
+    }
+
     private void handleTick() {
         timer = context.schedule(Heartbeat.INTERVAL_MILLIS, this::handleTick);
         heartbeat.send(this::handleHeartbeat);
@@ -131,8 +139,9 @@ final class RosterMaintainer {
                 .count();
         guard.update(table.size(), silentCount, connectivity.isIsolated());
         departures.probeSuspects(guard.isOpen());
-        long currentSlotMillis = Schedule.roundDownToSlot(context.getWallMillis());
-        if (currentSlotMillis != slotMillis) {
+        long currentSlotMillis = Schedule.roundDownToSlot(context.getSlotClockMillis());
+        // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
+        if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - Schedule.SLOT_MILLIS) {
             slotMillis = currentSlotMillis;
             handleSlot();
         }

@@ -45,7 +45,6 @@ final class RosterPoll {
     private record ReceivedVote(Response.Reply reply, Vote vote) {}
 
     private final MembershipContext context;
-    private final ClockOffsetEstimator clockOffsets;
     private final List<Roster> bases;
     private final VoteTally tally;
     private final Consumer<Result> callback;
@@ -57,13 +56,9 @@ final class RosterPoll {
     private boolean responded;
     private boolean majorityReplied;
 
-    RosterPoll(
-            MembershipContext context,
-            LocalRoster local,
-            ClockOffsetEstimator clockOffsets,
-            Consumer<Result> callback) {
+    RosterPoll(MembershipContext context, LocalRoster local, Consumer<Result> callback) {
+
         this.context = context;
-        this.clockOffsets = clockOffsets;
         this.callback = callback;
         List<Roster> versions = local.getVersions();
         bases = List.copyOf(versions.subList(0, Math.min(LocalRoster.BASE_COUNT, versions.size())));
@@ -130,7 +125,7 @@ final class RosterPoll {
             Vote vote = refused ? null : context.decodeOrNull(() -> Vote.decode(reply.payload()));
             if (vote != null) {
                 votes.add(new ReceivedVote(reply, vote));
-                clockOffsets.addSample(startWallMillis - vote.wallMillis());
+                context.clockOffsets().addPollSample(startWallMillis - vote.wallMillis());
             }
         }
         return votes;

@@ -31,20 +31,15 @@ final class RosterRefresher {
 
     private final MembershipContext context;
     private final LocalRoster local;
-    private final ClockOffsetEstimator clockOffsets;
     private final Consumer<RosterPoll.Result> resultListener;
     private @Nullable RosterPoll poll;
     private Cancellable timer = Cancellable.NONE;
     private int failureCount;
 
-    RosterRefresher(
-            MembershipContext context,
-            LocalRoster local,
-            ClockOffsetEstimator clockOffsets,
-            Consumer<RosterPoll.Result> resultListener) {
+    RosterRefresher(MembershipContext context, LocalRoster local, Consumer<RosterPoll.Result> resultListener) {
+
         this.context = context;
         this.local = local;
-        this.clockOffsets = clockOffsets;
         this.resultListener = resultListener;
     }
 
@@ -100,7 +95,7 @@ final class RosterRefresher {
     private void startPoll(
             PeerSample sample, RosterPoll.Requirement requirement, Consumer<RosterPoll.Result> callback) {
         timer.cancel();
-        poll = new RosterPoll(context, local, clockOffsets, callback);
+        poll = new RosterPoll(context, local, callback);
         poll.start(sample, requirement, getTimeoutMillis());
     }
 

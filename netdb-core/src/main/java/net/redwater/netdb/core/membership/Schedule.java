@@ -7,8 +7,8 @@ package net.redwater.netdb.core.membership;
 final class Schedule {
     static final long SLOT_MILLIS = 10_000;
 
-    /** How long before its activation a floodfill is listed: two poll intervals, so every router learns in time (R8). */
-    static final long LISTING_LEAD_MILLIS = 50_000;
+    /** How long before its activation a floodfill is listed: a poll interval, and 30 s for clocks that are fast (R8). */
+    static final long LISTING_LEAD_MILLIS = 60_000;
 
     /** The time allowed for an announcement to reach every floodfill. */
     static final long GOSSIP_MILLIS = 15_000;

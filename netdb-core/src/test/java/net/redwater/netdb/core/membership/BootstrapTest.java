@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership;
 
+import static net.redwater.netdb.core.membership.MembershipCluster.ESTABLISHMENT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BootstrapTest {
-    private static final long ESTABLISHMENT_MILLIS = MembershipCluster.PROBATION_MILLIS + 15_000;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5, 8, 16})

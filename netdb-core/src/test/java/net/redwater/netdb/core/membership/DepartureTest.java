@@ -78,7 +78,7 @@ class DepartureTest {
                         && !router.getMembership().isReady());
         cluster.healPartition();
         cluster.waitForAgreement(10, 3000);
-        cluster.waitForAgreement(14, 80_000);
+        cluster.waitForAgreement(14, MembershipCluster.RETURN_MILLIS);
         assertThat(cluster.getRouter(15).getFloodfills()).isEqualTo(expected);
     }
 

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership;
 
+import static net.redwater.netdb.core.membership.MembershipCluster.ESTABLISHMENT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 
 class HostileMembershipTest {
     private static final int FOUNDER_COUNT = 10;
-    private static final long ESTABLISHMENT_MILLIS = MembershipCluster.PROBATION_MILLIS + 15_000;
 
     private final MembershipCluster cluster = MembershipCluster.start(FOUNDER_COUNT, 2);
     private final CryptoSuite crypto = cluster.getNetwork().getCrypto();
@@ -39,7 +39,8 @@ class HostileMembershipTest {
             if (!probe) {
                 recipients.add(request.getSource());
             }
-            request.reply(new ProbeReply(false, 0, 1).encode(), probe ? null : gossip.encode());
+            request.reply(
+                    new ProbeReply(false, cluster.getWallMillis(), 0, 1).encode(), probe ? null : gossip.encode());
         };
         cluster.getRouters(0, 3)
                 .forEach(router -> router.overrideHandler(liar, MembershipMessage.PROBE, MembershipMessage.GET_GOSSIP));
@@ -164,7 +165,8 @@ class HostileMembershipTest {
     /** Makes {@code router} announce {@code member} and confirm it in probes. Returns a floodfill's verdict. */
     private byte[] announceLive(MembershipRouter router, Member member) {
         router.overrideHandler(
-                request -> request.reply(new ProbeReply(false, member.computeId(crypto), 0).encode(), null),
+                request -> request.reply(
+                        new ProbeReply(false, cluster.getWallMillis(), member.computeId(crypto), 0).encode(), null),
                 MembershipMessage.PROBE);
         List<Response.Reply> replies = new ArrayList<>();
         byte[] payload = createAnnouncePayload(router.getIdentity(), member);

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership;
 
+import static net.redwater.netdb.core.membership.MembershipCluster.ESTABLISHMENT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,7 +9,6 @@ import net.redwater.netdb.core.routing.FloodfillTable;
 import org.junit.jupiter.api.Test;
 
 class JoinTest {
-    private static final long ESTABLISHMENT_MILLIS = MembershipCluster.PROBATION_MILLIS + 15_000;
 
     private final MembershipCluster cluster = MembershipCluster.start(8, 3);
     private final MembershipRouter observer = cluster.getRouter(8);
@@ -76,7 +76,7 @@ class JoinTest {
 
         routers.forEach(MembershipRouter::start);
 
-        cluster.waitForAgreement(9, 80_000);
+        cluster.waitForAgreement(9, MembershipCluster.RETURN_MILLIS);
         assertThat(observer.findEntry(candidate).optInTimeMillis()).isEqualTo(optInMillis);
     }
 
@@ -123,7 +123,7 @@ class JoinTest {
         cluster.assertThroughout(
                 MembershipView.MAX_VIEW_LAG_MILLIS,
                 router -> assertThat(router.findEntry(floodfill)).isNull());
-        cluster.waitForAgreement(9, 16_000);
+        cluster.waitForAgreement(9, MembershipCluster.RETURN_MILLIS - MembershipView.MAX_VIEW_LAG_MILLIS);
         assertThat(observer.findEntry(floodfill)).isEqualTo(expected);
     }
 

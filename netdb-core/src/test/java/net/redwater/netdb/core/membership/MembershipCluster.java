@@ -25,6 +25,8 @@ import net.redwater.netdb.core.wire.Endpoint;
 /** Founders, of which the first three are the seeds, and any later routers, on links of 20 to 200 ms round trip. */
 final class MembershipCluster {
     static final long PROBATION_MILLIS = 150_000;
+    static final long ESTABLISHMENT_MILLIS = PROBATION_MILLIS + 15_000;
+    static final long RETURN_MILLIS = Schedule.GOSSIP_MILLIS + Schedule.LISTING_LEAD_MILLIS + Schedule.SLOT_MILLIS;
     static final long LIFETIME_MILLIS = 300_000;
     static final NetworkParameters PARAMETERS =
             new NetworkParameters(7, PROBATION_MILLIS, LIFETIME_MILLIS, LIFETIME_MILLIS, 40_000, true);
