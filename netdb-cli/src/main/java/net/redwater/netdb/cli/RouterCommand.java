@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.http.HttpApiServer;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,9 +41,12 @@ final class RouterCommand implements Callable<Integer> {
 
     /** Starts a router and its HTTP API, which run until {@code scope} is closed. */
     static void startRouter(ShutdownScope scope, Path dataDirectory) throws IOException {
+        // Not a static field: every command instantiates this class, and few need logging.
+        Logger logger = LoggerFactory.getLogger(Router.class);
         Router router = scope.openResource(() -> Router.start(dataDirectory));
         HttpApiServer server = scope.openResource(() -> HttpApiServer.start(router));
-        LoggerFactory.getLogger(RouterCommand.class)
-                .info("Console and HTTP API at {}", ApiClient.formatUrl(server.getEndpoint()));
+        logger.info("Router {} started on UDP {}", router.getKey(), router.getEndpoint());
+        logger.info("Console and HTTP API at {}", ApiClient.formatUrl(server.getEndpoint()));
+        scope.openResource(() -> () -> logger.info("Stopping"));
     }
 }

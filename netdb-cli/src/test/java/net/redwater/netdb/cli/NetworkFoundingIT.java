@@ -85,7 +85,7 @@ final class NetworkFoundingIT {
                         .terminateProcess()
                         .assertExitCode(SIGTERM_EXIT_CODE)
                         .stderr())
-                .containsIgnoringCase("stopped")
+                .contains("Stopping")
                 .doesNotContain("ERROR", "WARNING:", "Exception", service.address());
     }
 

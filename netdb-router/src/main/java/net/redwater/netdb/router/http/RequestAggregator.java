@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a request's body. Netty would answer an oversized one by itself, out of order and without a message, so
- * the error is passed to {@link ConnectionHandler} instead. The rest of that body is read and discarded: closing with
- * unread data resets the connection, and the client would lose the response.
+ * the error is passed to {@link ConnectionHandler} instead. The rest of that body is read and discarded.
  */
 final class RequestAggregator extends HttpObjectAggregator {
     /** Enough for a 4 KiB record in which every character is a six-byte JSON escape. */
@@ -29,6 +28,9 @@ final class RequestAggregator extends HttpObjectAggregator {
 
     @Override
     protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+        if (context.pipeline().get(LingeringCloseHandler.class) == null) {
+            context.pipeline().addFirst(new LingeringCloseHandler());
+        }
         context.fireExceptionCaught(new ApiException(
                 HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "request body exceeds " + MAX_BODY_BYTES + " bytes"));
     }

@@ -1,0 +1,217 @@
+package net.redwater.netdb.router.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.Client;
+import net.redwater.netdb.router.LookupResult;
+import net.redwater.netdb.router.LoopbackNetwork;
+import net.redwater.netdb.router.PublishResult;
+import net.redwater.netdb.router.Router;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every operation of the API description, against a router in a network. */
+final class HttpApiServerTest {
+    private static final RecordKey GATEWAY = new RecordKey(1, 2, 3, 4);
+
+    @TempDir
+    private static Path directory;
+
+    private static LoopbackNetwork network;
+    private static Router router;
+    private static HttpApiServer server;
+    private static ValidatingApiClient api;
+
+    private final String keyText = TestRequests.createKeyText();
+    private final ServiceIdentity service = ServiceKeyFile.parse(keyText);
+    private final String address = service.address().toString();
+
+    @BeforeAll
+    static void startNetwork() throws IOException {
+        network = new LoopbackNetwork(directory);
+        router = network.startRouter("api");
+        server = HttpApiServer.start(router);
+        api = new ValidatingApiClient(server, router.getApiToken());
+    }
+
+    @AfterAll
+    static void stopNetwork() {
+        server.close();
+        network.close();
+    }
+
+    @Test
+    void lookupReturnsPublishedRecord() throws Exception {
+        assertThat(api.callOperation("lookupRecord", address, 404).get("status").asText())
+                .isEqualTo("NOT_FOUND");
+
+        JsonNode saved = api.callOperation("publishRecord", createBody(4_294_967_295L), 200);
+        JsonNode found = api.callOperation("lookupRecord", "%20" + address.toUpperCase(Locale.ROOT), 200);
+
+        assertThat(found.get("version")).isEqualTo(saved.get("version"));
+        assertThat(found.at("/entry_points/0/tunnel_id").asLong()).isEqualTo(4_294_967_295L);
+        assertThat(found.at("/entry_points/0/expires_at")).isEqualTo(found.get("expires_at"));
+        assertThat(found.at("/options/name").asText()).isEqualTo("caf\u00e9");
+        assertThat(api.callOperation("listReplicas", address, 200).get("closest"))
+                .hasSize(8);
+    }
+
+    @Test
+    void lookupReturnsRouterRecord() throws Exception {
+        Router founder = network.getFounders().get(0);
+        try (Client client = router.createClient("probe")) {
+            LoopbackNetwork.waitUntil(
+                    "the founder has published",
+                    () -> client.lookup(founder.getKey()).join() instanceof LookupResult.Found);
+        }
+
+        assertThat(api.callOperation("lookupRecord", founder.getKey().toString(), 200)
+                        .at("/router/udp")
+                        .asText())
+                .isEqualTo(founder.getEndpoint().toString());
+    }
+
+    @Test
+    void refusesBadInput() throws Exception {
+        String mistypedAddress =
+                address.substring(0, 30) + (address.charAt(30) == 'a' ? 'b' : 'a') + address.substring(31);
+
+        assertThat(api.callOperation("lookupRecord", mistypedAddress, 400)
+                        .get("message")
+                        .asText())
+                .contains("checksum");
+        assertThat(api.callOperation("publishRecord", createBody(1).put("key", "wrong"), 400)
+                        .get("message")
+                        .asText())
+                .contains("service key");
+        api.callOperation("publishRecord", createBody(1).put("key", "x".repeat(RequestAggregator.MAX_BODY_BYTES)), 413);
+    }
+
+    @Test
+    void everyOperationUnderV1RefusesWrongToken() throws Exception {
+        ValidatingApiClient unauthorized = new ValidatingApiClient(server, "wrong-token");
+        ApiDescription description = new ApiDescription();
+        for (String operationId : description.getOperationIds()) {
+            if (description.getOperation(operationId).pathTemplate().startsWith("/v1/")) {
+                assertThat(unauthorized
+                                .callOperation(operationId, address, 401)
+                                .get("status")
+                                .asText())
+                        .isEqualTo("REJECTED");
+            }
+        }
+    }
+
+    @Test
+    void registeredServiceIsRepublishedAfterRestartUntilWithdrawn() throws Exception {
+        long version;
+        try (Router host = network.startRouter("host");
+                HttpApiServer hostServer = HttpApiServer.start(host)) {
+            ValidatingApiClient hostApi = new ValidatingApiClient(hostServer, host.getApiToken());
+            hostApi.callOperation("registerService", createBody(1), 200);
+            version = hostApi.callOperation("registerService", createBody(2), 200)
+                    .get("version")
+                    .asLong();
+        }
+        try (Router host = network.startRouter("host");
+                HttpApiServer hostServer = HttpApiServer.start(host)) {
+            ValidatingApiClient hostApi = new ValidatingApiClient(hostServer, host.getApiToken());
+            LoopbackNetwork.waitUntil(
+                    "the service is republished",
+                    () -> host.getServices().list().join().get(0).lastResult().orElse(null)
+                            instanceof PublishResult.Saved);
+
+            assertThat(hostApi.callOperation("listServices", 200)
+                            .at("/services/0/address")
+                            .asText())
+                    .isEqualTo(address);
+            JsonNode found = api.callOperation("lookupRecord", address, 200);
+            assertThat(found.get("version").asLong()).isGreaterThan(version);
+            assertThat(found.at("/entry_points/0/tunnel_id").asLong()).isEqualTo(2);
+
+            hostApi.callOperation("withdrawService", address, 200);
+            hostApi.callOperation("withdrawService", address, 404);
+            api.callOperation("lookupRecord", address, 404);
+        }
+    }
+
+    @Test
+    void publicationEndsWithItsConnection() throws Exception {
+        assertThat(api.callOperation("streamPublication", createBody(1), 200)
+                        .get("status")
+                        .asText())
+                .isEqualTo("SAVED");
+
+        // The router rejects a second publisher of a service while the first is open.
+        LoopbackNetwork.waitUntil(
+                "the publication is closed",
+                () -> router.publishOnce(service, createRecord(2)).join() instanceof PublishResult.Saved);
+    }
+
+    @Test
+    void clientIdentitiesAreCreatedOnFirstUseUpToLimit() throws Exception {
+        for (int index = 1; index < NamedClients.MAX_CLIENT_COUNT; index++) {
+            api.callOperation("lookupRecord", address + "?client=user" + index, 404);
+        }
+        assertThat(api.callOperation("listClients", 200).get("clients")).hasSize(NamedClients.MAX_CLIENT_COUNT);
+        assertThat(api.callOperation("lookupRecord", address + "?client=extra", 400)
+                        .get("message")
+                        .asText())
+                .contains("limit");
+
+        api.callOperation("closeClient", "user1", 200);
+        api.callOperation("closeClient", "user1", 404);
+        api.callOperation("closeClient", "default", 400);
+        api.callOperation("lookupRecord", address + "?client=", 400);
+        api.callOperation("lookupRecord", address + "?client=extra", 404);
+    }
+
+    @Test
+    void monitoringRevealsNoLookedUpAddress() throws Exception {
+        api.callOperation("lookupRecord", address, 404);
+
+        assertThat(api.callOperation("getHealth", 200).get("problems")).isEmpty();
+        assertThat(List.of(
+                        api.callOperation("getStatus", 200).toString(),
+                        api.callOperation("getMetrics", 200).asText(),
+                        api.fetchPage("/console/state").body()))
+                .allSatisfy(text -> assertThat(text)
+                        .contains("floodfill")
+                        .doesNotContain(address, service.address().key().toString(), router.getApiToken()));
+    }
+
+    @Test
+    void servesConsoleAndDescriptionWithoutToken() throws Exception {
+        HttpResponse<String> console = api.fetchPage("/");
+
+        assertThat(console.body()).contains("<html");
+        assertThat(console.headers().firstValue("Content-Security-Policy")).isPresent();
+        assertThat(api.fetchPage("/console.js").statusCode()).isEqualTo(200);
+        assertThat(api.fetchPage("/api.token").statusCode()).isEqualTo(404);
+        assertThat(api.fetchPage("/openapi.yaml").body()).startsWith("openapi: 3.1");
+    }
+
+    private ObjectNode createBody(long tunnelId) {
+        return TestRequests.createPublishBody(keyText, createRecord(tunnelId));
+    }
+
+    private static ServiceRecord createRecord(long tunnelId) {
+        return new ServiceRecord(
+                List.of(new EntryPoint(GATEWAY, tunnelId, EntryPoint.RECORD_EXPIRY)), Map.of("name", "caf\u00e9"));
+    }
+}
