@@ -58,6 +58,7 @@ public final class HistoryChecker {
             recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, report, routerIndex));
             recorder.getLeaks().forEach(leak -> findings.addLeak(routerIndex, leak));
         }
+        placements.requireMatchingPositions();
         statistics.addHost(history);
         return report;
     }

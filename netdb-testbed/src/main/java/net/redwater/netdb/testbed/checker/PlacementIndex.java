@@ -11,8 +11,13 @@ final class PlacementIndex {
     /** One key in one epoch. */
     record Entry(KeyHistory key, Neighborhood neighborhood) {}
 
+    private static final int MAX_MISSES_WITHOUT_HIT = 100;
+
     private final Map<Long, Entry> entriesByPosition = new HashMap<>();
     private final Map<Integer, List<Entry>> entriesByRouterIndex = new HashMap<>();
+
+    private long hitCount;
+    private long missCount;
 
     PlacementIndex(GroundTruth truth) {
         for (KeyHistory key : truth.getPublishedKeys()) {
@@ -24,7 +29,22 @@ final class PlacementIndex {
 
     @Nullable
     Entry findEntry(long position) {
-        return entriesByPosition.get(position);
+        Entry entry = entriesByPosition.get(position);
+        if (entry == null) {
+            missCount++;
+        } else {
+            hitCount++;
+        }
+        return entry;
+    }
+
+    /** Throws if the routers evidently use other routing keys than the checker, which would void the checks. */
+    void requireMatchingPositions() {
+        if (hitCount == 0 && missCount > MAX_MISSES_WITHOUT_HIT && !entriesByPosition.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "none of " + missCount
+                            + " acknowledged routing keys belongs to a saved record; expected a history of this scenario and seed, with SHA-256 as its hash");
+        }
     }
 
     /** Returns the entries for which the router is among the 8 closest at some time. */

@@ -6,10 +6,10 @@ import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** An incoming request whose subclasses observe or alter what the honest handler does with it. */
-abstract class ForwardingRequest implements IncomingRequest {
+public abstract class ForwardingRequest implements IncomingRequest {
     private final IncomingRequest delegate;
 
-    ForwardingRequest(IncomingRequest delegate) {
+    protected ForwardingRequest(IncomingRequest delegate) {
         this.delegate = delegate;
     }
 

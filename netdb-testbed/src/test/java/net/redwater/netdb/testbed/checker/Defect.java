@@ -1,0 +1,164 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.history.DecoratedTunnelPool;
+import net.redwater.netdb.testbed.hostile.ForwardingRequest;
+
+/** Bugs that the checker must detect. They decorate a router from outside; the production code has no switch for them. */
+enum Defect implements NodeCustomizer {
+    /** A client treats the first record that arrives as the answer of every replica. */
+    FIRST_REPLY_WINS {
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return interceptLookups((tunnel, directChannel) -> (request, callback) ->
+                    tunnel.send(request, response -> callback.accept(copyFirstRecord(request, response))));
+        }
+    },
+
+    /** A floodfill acknowledges a record that is only in a write-back cache. */
+    ACK_BEFORE_FSYNC {
+        @Override
+        public Environment customizeEnvironment(int routerIndex, Environment environment) {
+            return replaceStorage(environment, new ForwardingStorage(environment.storage()) {
+                @Override
+                public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
+                    environment.scheduler().schedule(0, () -> callback.handleCompletion(true));
+                    environment
+                            .scheduler()
+                            .schedule(WRITE_BACK_DELAY_MILLIS, () -> super.put(table, key, value, WriteCallback.NONE));
+                }
+            });
+        }
+    },
+
+    /** A floodfill never obtains the records that it has missed. */
+    NO_CATCH_UP {
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return interceptRequests(RequestType.FETCH, handler -> request -> {});
+        }
+    },
+
+    /** A floodfill that has not caught up answers that it has no record, instead of NOT_READY. */
+    ANSWER_BEFORE_CATCH_UP {
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return interceptRequests(
+                    RequestType.LOOKUP,
+                    handler -> request -> handler.handleRequest(new ForwardingRequest(request) {
+                        @Override
+                        public void refuse(byte[] payload) {
+                            reply(new DirectoryReply.Answer(VersionStamp.NONE, false).encode(), null);
+                        }
+                    }));
+        }
+    },
+
+    /** A restarted client has forgotten the versions that it has seen. */
+    NO_VERSION_MEMORY {
+        @Override
+        public Environment customizeEnvironment(int routerIndex, Environment environment) {
+            return replaceStorage(environment, new ForwardingStorage(environment.storage()) {
+                @Override
+                public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
+                    if (table != Table.VERSIONS) {
+                        super.load(table, visitor);
+                    }
+                }
+            });
+        }
+    },
+
+    /** A client sends its queries itself. */
+    DIRECT_LOOKUP {
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return interceptLookups((tunnel, directChannel) -> directChannel);
+        }
+    };
+
+    private static final long WRITE_BACK_DELAY_MILLIS = 1000;
+
+    private static Response copyFirstRecord(Request request, Response response) {
+        return response.replies().stream()
+                .filter(reply -> reply.attachment() != null)
+                .findFirst()
+                .map(first -> request.targets().stream()
+                        .map(target -> new Response.Reply(target.floodfill(), first.payload(), first.attachment()))
+                        .toList())
+                .map(replies -> new Response(replies, false))
+                .orElse(response);
+    }
+
+    /** {@code lookupChannel} maps a tunnel and the direct channel to the channel that lookups use. */
+    private static Interceptors interceptLookups(BiFunction<Tunnel, Channel, Channel> lookupChannel) {
+        return new Interceptors() {
+            @Override
+            public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
+                return new DecoratedTunnelPool(pool, tunnel -> (request, callback) -> {
+                    boolean isLookup = RequestType.of(request.targets().get(0).payload()) == RequestType.LOOKUP;
+                    return (isLookup ? lookupChannel.apply(tunnel, directChannel) : tunnel).send(request, callback);
+                });
+            }
+        };
+    }
+
+    private static Interceptors interceptRequests(
+            RequestType interceptedType, UnaryOperator<RequestHandler> decorator) {
+        return new Interceptors() {
+            @Override
+            public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                return type == interceptedType ? decorator.apply(handler) : handler;
+            }
+        };
+    }
+
+    private static Environment replaceStorage(Environment environment, Storage storage) {
+        return new Environment(
+                environment.clock(),
+                environment.scheduler(),
+                environment.random(),
+                environment.crypto(),
+                environment.transport(),
+                storage,
+                environment.metrics());
+    }
+
+    private static class ForwardingStorage implements Storage {
+        private final Storage delegate;
+
+        ForwardingStorage(Storage delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
+            delegate.load(table, visitor);
+        }
+
+        @Override
+        public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
+            delegate.put(table, key, value, callback);
+        }
+
+        @Override
+        public void delete(Table table, byte[] key) {
+            delegate.delete(table, key);
+        }
+    }
+}

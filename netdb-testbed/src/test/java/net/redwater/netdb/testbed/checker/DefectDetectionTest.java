@@ -1,0 +1,107 @@
+package net.redwater.netdb.testbed.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.Report;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
+import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import net.redwater.netdb.testbed.simulator.SimulationOptions;
+import org.junit.jupiter.api.Test;
+
+/** Runs each scenario twice in the simulator: the production routers must pass it, and defective ones must fail it. */
+class DefectDetectionTest {
+    private static final String BASE_SCENARIO = """
+            seed = 1
+            warmup = "2s"
+            duration = "DURATION"
+            event = [EVENTS]
+
+            [network]
+            routers = 40
+            floodfills = 16
+            services = 20
+            link_rtt_ms = [20, 200]
+
+            [load]
+            lookups_per_second = 20
+            zipf_exponent = 1.0
+            republish_interval = "600s"
+            """;
+
+    private static final String FREQUENT_PUBLISHES =
+            "{at = '0s', kind = 'load', lookup_factor = 1.0, publish_factor = 100.0}";
+
+    @Test
+    void firstReplyWinsViolatesPromise1() {
+        assertDetected(
+                Defect.FIRST_REPLY_WINS,
+                FindingKind.PROMISE_1,
+                "30s",
+                FREQUENT_PUBLISHES,
+                "{at = '0s', kind = 'misbehave', mode = 'stale', role = 'floodfill', count = 2, closest_to = 1}");
+    }
+
+    @Test
+    void noVersionMemoryViolatesPromise2() {
+        assertDetected(
+                Defect.NO_VERSION_MEMORY,
+                FindingKind.PROMISE_2,
+                "40s",
+                FREQUENT_PUBLISHES,
+                "{at = '20s', kind = 'misbehave', mode = 'stale', role = 'floodfill', percent = 100}",
+                "{at = '20s', kind = 'crash', role = 'relay', percent = 50, duration = '1s'}");
+    }
+
+    @Test
+    void noCatchUpViolatesPromise3() {
+        assertDetected(
+                Defect.NO_CATCH_UP,
+                FindingKind.PROMISE_3,
+                "70s",
+                "{at = '0s', kind = 'crash', role = 'floodfill', count = 2, closest_to = 1, disk = 'empty', duration = '2s'}");
+    }
+
+    @Test
+    void ackBeforeFsyncViolatesPromise4() {
+        assertDetected(
+                Defect.ACK_BEFORE_FSYNC,
+                FindingKind.PROMISE_4,
+                "25s",
+                FREQUENT_PUBLISHES,
+                "{at = '10s', kind = 'crash', role = 'floodfill', percent = 100, duration = '1s'}");
+    }
+
+    @Test
+    void answerBeforeCatchUpViolatesConfirmedReads() {
+        assertDetected(
+                Defect.ANSWER_BEFORE_CATCH_UP,
+                FindingKind.CONFIRMED_READ,
+                "15s",
+                "{at = '2s', kind = 'crash', role = 'floodfill', count = 8, closest_to = 1, duration = '1s'}");
+    }
+
+    @Test
+    void directLookupViolatesAnonymity() {
+        assertDetected(Defect.DIRECT_LOOKUP, FindingKind.ANONYMITY, "5s");
+    }
+
+    private static void assertDetected(Defect defect, FindingKind expectedKind, String duration, String... events) {
+        Scenario scenario = ScenarioFile.parse(
+                defect.name(),
+                BASE_SCENARIO.replace("DURATION", duration).replace("EVENTS", String.join(", ", events)));
+        Report control = runScenario(scenario, NodeCustomizer.NONE);
+        Report defective = runScenario(scenario, defect);
+        assertThat(control.getViolationCount()).as(control::formatSummary).isZero();
+        assertThat(defective.getResults().findings().getCount(expectedKind))
+                .as(defective::formatSummary)
+                .isPositive();
+    }
+
+    private static Report runScenario(Scenario scenario, NodeCustomizer customizer) {
+        return ScenarioSimulation.run(scenario, SimulationOptions.SINGLE_THREADED, customizer, line -> {})
+                .report();
+    }
+}
