@@ -119,7 +119,7 @@ public final class ScenarioDriver {
         RunTimeline timeline = context.findTimeline();
         progress.accept(String.format(
                 Locale.ROOT,
-                "%4d s of %s, %s: %s, %s, %s",
+                "%4d s of %s, %s: %s, %s, %s%s",
                 (nextTickMicros - Plan.START_MICROS) / SECOND_MICROS,
                 timeline == null
                         ? "?"
@@ -127,7 +127,8 @@ public final class ScenarioDriver {
                 phaseName,
                 describeSavedServices(),
                 context.publishCounts.describeCounts("publishes"),
-                context.lookupCounts.describeCounts("lookups")));
+                context.lookupCounts.describeCounts("lookups"),
+                host.describeLoad().map("; "::concat).orElse("")));
     }
 
     private String describeSavedServices() {

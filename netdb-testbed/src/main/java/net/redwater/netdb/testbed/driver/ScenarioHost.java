@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.driver;
 
+import java.util.Optional;
+
 /** The threads, network and disks on which a scenario runs. Called by the one thread that runs the driver. */
 public interface ScenarioHost {
     /** Returns true time, which is {@link net.redwater.netdb.testbed.plan.Plan#START_MICROS} when the run starts. */
@@ -19,6 +21,11 @@ public interface ScenarioHost {
     /** Returns the CPU time that the process has used, or 0 where results must not depend on the machine. */
     default long getCpuMicros() {
         return 0;
+    }
+
+    /** Describes how busy the machine has been since the previous call, where that affects the results. */
+    default Optional<String> describeLoad() {
+        return Optional.empty();
     }
 
     /** Ends the run. Afterwards no task runs, and the caller may read the state of all routers. */

@@ -11,14 +11,20 @@ import net.redwater.netdb.testbed.scenario.ScenarioEvent;
  */
 public final class SetupSchedule {
     private static final long MIN_START_RAMP_MILLIS = 500;
-    private static final long MAX_START_RAMP_MILLIS = 10_000;
-    private static final long START_RAMP_MILLIS_PER_ROUTER = 2;
+    private static final long MAX_START_RAMP_MILLIS = 30_000;
+    private static final long START_RAMP_MILLIS_PER_ROUTER = 6;
+
+    /** Floodfills start close together: one that finds most of its peers silent assumes that it is cut off (R15). */
+    private static final double FLOODFILL_RAMP_SHARE = 0.1;
+
+    /** Below 1, so that the other routers start slowly at first, while the JVM is still compiling. */
+    private static final double START_RAMP_EXPONENT = 0.7;
 
     /** Floodfills refuse requests until they have caught up (R7). */
     private static final long CATCH_UP_MILLIS = 5000;
 
-    /** Six times the store rate of the target network, which the thinnest uplinks still carry. */
-    private static final long FIRST_PUBLISHES_PER_FLOODFILL_SECOND = 3;
+    /** Four times the store rate of the target network, which the thinnest uplinks still carry. */
+    private static final long FIRST_PUBLISHES_PER_FLOODFILL_SECOND = 2;
 
     /** Leaves the last first publish time to fail and be retried. */
     private static final long RETRY_MILLIS = 25_000;
@@ -67,7 +73,10 @@ public final class SetupSchedule {
 
     /** Returns when an initial router starts. Floodfills have the lowest indexes. */
     public long getRouterStartMillis(int routerIndex) {
-        return (long) (scale * startRampMillis * routerIndex / network.routerCount());
+        double rampShare = routerIndex < network.floodfillCount()
+                ? FLOODFILL_RAMP_SHARE * routerIndex / network.floodfillCount()
+                : StrictMath.pow((double) routerIndex / network.routerCount(), START_RAMP_EXPONENT);
+        return (long) (scale * startRampMillis * rampShare);
     }
 
     public long getFirstPublishMillis(int serviceIndex) {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.runtime.EventLoops;
@@ -33,6 +34,7 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
     private final Path dataDirectory;
     private final HostClock clock = new HostClock();
     private final CompletableFuture<Optional<Throwable>> firstError = new CompletableFuture<>();
+    private final LoadMonitor loadMonitor = new LoadMonitor();
     private final EventLoops loops;
     private final Map<Integer, Binding> bindings = new HashMap<>();
     private final List<SqliteDatabase> databases = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
             }
             throw e;
         }
+        IntStream.range(0, eventLoopCount).mapToObj(loops::getLoop).forEach(loadMonitor::watchLoop);
         setStartTime(Instant.now());
     }
 
@@ -86,8 +89,12 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
 
     @Override
     public long getCpuMicros() {
-        return TimeUnit.MICROSECONDS.convert(
-                ProcessHandle.current().info().totalCpuDuration().orElseThrow());
+        return LoadMonitor.getCpuMicros();
+    }
+
+    @Override
+    public Optional<String> describeLoad() {
+        return Optional.of(loadMonitor.describeLoad());
     }
 
     @Override
