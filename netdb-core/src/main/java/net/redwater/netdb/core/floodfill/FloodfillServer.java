@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -12,10 +13,11 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
-/** A router's floodfill role. It costs nothing, and refuses every request, until the router appears in a table. */
+/** A router's floodfill role. It costs nothing, and refuses every request, until the router has been in a table. */
 public final class FloodfillServer implements RequestHandler {
     /** The request types for which this server is to be registered. */
     public static final List<RequestType> REQUEST_TYPES =
@@ -45,6 +47,10 @@ public final class FloodfillServer implements RequestHandler {
     }
 
     public void start() {
+        // A floodfill that was removed while it was down still serves its records to reconciliation (R7, R9).
+        if (hasPersistedRecords()) {
+            replica = createReplica();
+        }
         membership.addListener(this::handleMembershipChange);
         handleMembershipChange();
     }
@@ -83,6 +89,12 @@ public final class FloodfillServer implements RequestHandler {
         if (replica != null) {
             replica.readinessTracker.handleMembershipChange();
         }
+    }
+
+    private boolean hasPersistedRecords() {
+        List<byte[]> keys = new ArrayList<>();
+        environment.storage().load(Storage.Table.RECORDS, (key, value) -> keys.add(key));
+        return !keys.isEmpty();
     }
 
     private Replica createReplica() {
