@@ -9,7 +9,7 @@ import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
 
 /** Chooses the paths of one pool's builds, races late builds, and slows down while no build succeeds. */
 final class BuildScheduler {
-    /** While backing off, a pool starts one build per interval; that bounds the recovery time after a partition. */
+    /** While backing off, a pool starts builds once per interval; that bounds the recovery time after a partition. */
     static final long RETRY_INTERVAL_MILLIS = 1_000;
 
     private static final int LATE_BUILDS_BEFORE_BACKOFF = 16;
@@ -39,10 +39,13 @@ final class BuildScheduler {
             }
         }
         int buildCount = targetCount - paths.size();
-        if (consecutiveLateCount >= LATE_BUILDS_BEFORE_BACKOFF) {
-            buildCount =
-                    Math.min(buildCount, context.getNowMillis() - lastStartMillis >= RETRY_INTERVAL_MILLIS ? 1 : 0);
-        } else if (buildCount > 0) {
+        boolean backingOff = consecutiveLateCount >= LATE_BUILDS_BEFORE_BACKOFF;
+        if (buildCount <= 0 || (backingOff && context.getNowMillis() - lastStartMillis < RETRY_INTERVAL_MILLIS)) {
+            return;
+        }
+        if (backingOff && !context.firstHops().hasResponsiveHop()) {
+            buildCount = 1;
+        } else {
             // These builds will probably fail, so they do not count toward targetCount.
             context.firstHops().getHopsToRetry().forEach(hop -> startBuild(hop, paths, true));
         }

@@ -34,7 +34,7 @@ final class FirstHop {
         UNRESPONSIVE(0),
         /** A build through it did not complete in time. */
         FAILED_BUILD(1),
-        /** A tunnel through it failed its probes. */
+        /** A tunnel through it missed a probe. */
         FAILED_PROBE(3);
 
         private final int score;
@@ -76,6 +76,10 @@ final class FirstHop {
 
     boolean isDown() {
         return unresponsive || failureScore >= DOWN_SCORE;
+    }
+
+    boolean isResponsive() {
+        return !unresponsive;
     }
 
     long getDowntimeMillis(long nowMillis) {

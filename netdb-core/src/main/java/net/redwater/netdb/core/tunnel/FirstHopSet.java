@@ -72,16 +72,26 @@ final class FirstHopSet {
 
     /**
      * Returns the first hop for a build, or null if no relay is known: of the first two that work, the one that occurs
-     * least in {@code usedHops}. If none works, it returns the one that was attempted longest ago.
+     * least in {@code usedHops}. If none works, it rotates among those that acknowledge builds, or else all.
      */
     @Nullable
     FirstHop selectHop(List<FirstHop> usedHops) {
         replenishHops();
-        List<FirstHop> activeHops = getActiveHops();
+        List<FirstHop> candidates = getActiveHops();
+        if (candidates.isEmpty()) {
+            candidates = hasResponsiveHop()
+                    ? hops.stream().filter(FirstHop::isResponsive).toList()
+                    : hops;
+        }
         Comparator<FirstHop> order = Comparator.<FirstHop>comparingInt(
                         hop -> hop.isDown() ? 0 : Collections.frequency(usedHops, hop))
                 .thenComparingLong(FirstHop::getLastAttemptMillis);
-        return (activeHops.isEmpty() ? hops : activeHops).stream().min(order).orElse(null);
+        return candidates.stream().min(order).orElse(null);
+    }
+
+    /** Returns whether a first hop still acknowledges builds, so that their failures are due to later relays. */
+    boolean hasResponsiveHop() {
+        return hops.stream().anyMatch(FirstHop::isResponsive);
     }
 
     /** Returns the sticky hops that are down and due for an additional build that tests them. */

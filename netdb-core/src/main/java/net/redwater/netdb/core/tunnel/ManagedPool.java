@@ -155,17 +155,19 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         maintenanceTimer.setDeadline(deadlineMillis);
     }
 
+    /** One suspect tunnel is usually a lost datagram. Several are an outage, so their last probes are not awaited. */
     private boolean isDueForReplacement(OriginTunnel tunnel) {
         return context.getNowMillis() >= tunnel.getExpiryMillis()
-                || context.selector().isOutgrown(tunnel.getPath().sampleSize());
+                || context.selector().isOutgrown(tunnel.getPath().sampleSize())
+                || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
     }
 
-    /** If the pool is over its target, retires a tunnel that is due for replacement, or else {@code newTunnel}. */
+    /** If the pool is over its target, retires an outdated or suspect tunnel, or else {@code newTunnel}. */
     private void retireSurplusTunnel(OriginTunnel newTunnel) {
         List<OriginTunnel> tunnels = ranking.getTunnels();
         if (tunnels.size() > kind.getTunnelCount()) {
             OriginTunnel surplus = tunnels.stream()
-                    .filter(this::isDueForReplacement)
+                    .filter(tunnel -> isDueForReplacement(tunnel) || tunnel.getHealth() == TunnelHealth.SUSPECT)
                     .findFirst()
                     .orElse(newTunnel);
             retireTunnel(surplus);

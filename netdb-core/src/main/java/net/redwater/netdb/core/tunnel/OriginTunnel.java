@@ -113,11 +113,15 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     @Override
     public void handleDegradation() {
-        if (getHealth() == TunnelHealth.FAILED && !monitor.isIdleTimeoutExceeded()) {
+        if (getHealth() == TunnelHealth.FAILED) {
             context.statistics().recordTunnelFailure();
-            context.firstHops().recordFailure(path.firstHop(), FirstHop.Failure.FAILED_PROBE);
         }
         listener.handleDegradation(this);
+    }
+
+    @Override
+    public void handleMissedProbe() {
+        context.firstHops().recordFailure(path.firstHop(), FirstHop.Failure.FAILED_PROBE);
     }
 
     TunnelPath getPath() {

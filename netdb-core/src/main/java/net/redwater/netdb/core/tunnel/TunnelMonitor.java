@@ -29,6 +29,8 @@ final class TunnelMonitor {
     private final DeadlineTimer timer;
     private TunnelHealth health = TunnelHealth.RESPONSIVE;
     private boolean awaitingAnswer;
+    private boolean awaitingEcho;
+    private boolean missedProbeReported;
     private int unansweredProbeCount;
     private long lastProbeMillis;
     private long lastAnswerMillis;
@@ -43,6 +45,9 @@ final class TunnelMonitor {
 
         /** The health has become {@code SUSPECT} or {@code FAILED}. */
         void handleDegradation();
+
+        /** A probe is overdue, for the first time since the last answer. */
+        void handleMissedProbe();
     }
 
     TunnelMonitor(Environment environment, long buildMillis, Listener listener) {
@@ -62,11 +67,6 @@ final class TunnelMonitor {
         return roundTrip.getMeanMillis();
     }
 
-    /** Returns whether the relays may have dropped the tunnel by right, as they do while this router is paused. */
-    boolean isIdleTimeoutExceeded() {
-        return getNowMillis() - lastAnswerMillis >= TunnelLimits.IDLE_TIMEOUT_MILLIS;
-    }
-
     /** Called for each request or probe that is sent. */
     void expectAnswer() {
         if (!awaitingAnswer) {
@@ -82,6 +82,8 @@ final class TunnelMonitor {
     void recordAnswer() {
         health = TunnelHealth.RESPONSIVE;
         awaitingAnswer = false;
+        awaitingEcho = false;
+        missedProbeReported = false;
         lastAnswerMillis = getNowMillis();
         setDeadline(lastAnswerMillis + idleMillis);
     }
@@ -113,9 +115,11 @@ final class TunnelMonitor {
             setDeadline(getNowMillis() + Math.min(timerLagMillis, FAILURE_MARGIN_MILLIS));
             deadlineExtended = true;
         } else if (health == TunnelHealth.SUSPECT || isIdleTimeoutExceeded()) {
+            reportMissedProbe();
             health = TunnelHealth.FAILED;
             listener.handleDegradation();
         } else if (awaitingAnswer) {
+            reportMissedProbe();
             health = TunnelHealth.SUSPECT;
             sendProbe(true);
             setDeadline(getNowMillis() + roundTrip.getUpperBoundMillis() * 3 / 2 + FAILURE_MARGIN_MILLIS);
@@ -126,7 +130,20 @@ final class TunnelMonitor {
         }
     }
 
+    /** Returns whether the relays may have dropped the tunnel by right, as they do while this router is paused. */
+    private boolean isIdleTimeoutExceeded() {
+        return getNowMillis() - lastAnswerMillis >= TunnelLimits.IDLE_TIMEOUT_MILLIS;
+    }
+
+    private void reportMissedProbe() {
+        if (awaitingEcho && !missedProbeReported && !isIdleTimeoutExceeded()) {
+            missedProbeReported = true;
+            listener.handleMissedProbe();
+        }
+    }
+
     private void sendProbe(boolean fullSize) {
+        awaitingEcho = true;
         unansweredProbeCount++;
         lastProbeMillis = getNowMillis();
         listener.sendProbe(fullSize);

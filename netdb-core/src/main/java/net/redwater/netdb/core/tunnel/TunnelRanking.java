@@ -29,6 +29,12 @@ final class TunnelRanking {
         }
     }
 
+    long countSuspectTunnels() {
+        return tunnels.stream()
+                .filter(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
+                .count();
+    }
+
     /** Returns a copy sorted by health. Where health is equal, consecutive tunnels have different first hops. */
     List<OriginTunnel> getTunnels() {
         List<OriginTunnel> ranked = new ArrayList<>(tunnels);

@@ -49,7 +49,7 @@ class FirstHopTest {
     void crashedFirstHopsAreBypassedAndLaterReplaced() {
         initialKeys.forEach(key -> fixture.getRelay(key).host.crashProcess());
 
-        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(5_000);
+        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(3_000);
 
         fixture.scheduler.advanceTime(2 * ROTATION_MILLIS);
         assertThat(fixture.origin.host.getCounterValue("tunnel_first_hops_replaced"))
@@ -109,6 +109,18 @@ class FirstHopTest {
                         .map(Datagram::destination)
                         .distinct())
                 .hasSizeLessThanOrEqualTo(FirstHopSet.MAX_HOP_COUNT);
+    }
+
+    @Test
+    void tunnelsAreRebuiltOnOneSideOfAnEvenSplit() {
+        fixture.isolated = true;
+        RecordKey reachableKey = pool.getTunnels().get(0).getRelayKeys().get(0);
+        pool.getTunnels().forEach(tunnel -> fixture.getRelay(tunnel, 1).host.crashProcess());
+        fixture.relays.subList(0, 18).stream()
+                .filter(relay -> !relay.identity.key().equals(reachableKey))
+                .forEach(relay -> relay.host.crashProcess());
+
+        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(8_000);
     }
 
     @Test
