@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupCommitWriter {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCommitWriter.class);
+    private static final Duration ERROR_LOG_INTERVAL = Duration.ofMinutes(1);
 
     private final Path file;
     private final Connection connection;
@@ -29,8 +31,8 @@ final class GroupCommitWriter {
     private int queuedBytes;
     private boolean closed;
 
-    /** Only changes of this state are logged, since a full disk fails every commit. */
-    private boolean failing;
+    /** A full disk fails thousands of commits a second, and logging each would fill it further. */
+    private long nextLogTimeNanos = System.nanoTime();
 
     GroupCommitWriter(Path file, Connection connection, int maxQueuedBytes) {
         this.file = file;
@@ -96,17 +98,14 @@ final class GroupCommitWriter {
     private boolean tryCommit(List<Write> batch) {
         try {
             commitBatch(batch);
-            if (failing) {
-                LOG.info("Writes to {} succeed again", file);
-            }
-            failing = false;
+            return true;
         } catch (SQLException e) {
-            if (!failing) {
+            if (System.nanoTime() - nextLogTimeNanos >= 0) {
+                nextLogTimeNanos = System.nanoTime() + ERROR_LOG_INTERVAL.toNanos();
                 LOG.error("Cannot write to {}: {}", file, e.getMessage());
             }
-            failing = true;
+            return false;
         }
-        return !failing;
     }
 
     /** Uses explicit statements: after a full disk SQLite rolls back by itself, which JDBC's commit state misses. */
