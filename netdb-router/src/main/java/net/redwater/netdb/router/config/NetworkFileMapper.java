@@ -1,8 +1,6 @@
 package net.redwater.netdb.router.config;
 
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -91,7 +89,7 @@ final class NetworkFileMapper {
         return IntStream.range(0, sections.size())
                 .mapToObj(index -> new Floodfill(
                         contacts.get(index),
-                        sections.get(index).get("opt_in_time").parse(NetworkFileMapper::parseTimeMillis)))
+                        sections.get(index).get("opt_in_time").asInstant().toEpochMilli()))
                 .toList();
     }
 
@@ -127,14 +125,5 @@ final class NetworkFileMapper {
             throw new IllegalArgumentException("expected 16 hexadecimal digits, got \"" + text + "\"");
         }
         return HexFormat.fromHexDigitsToLong(text);
-    }
-
-    private static long parseTimeMillis(String text) {
-        try {
-            return Instant.parse(text).toEpochMilli();
-        } catch (DateTimeParseException | ArithmeticException e) {
-            throw new IllegalArgumentException(
-                    "expected a time such as \"2027-01-31T12:00:00Z\", got \"" + text + "\"", e);
-        }
     }
 }

@@ -1,10 +1,13 @@
 package net.redwater.netdb.router.toml;
 
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tomlj.Toml;
 import org.tomlj.TomlArray;
 import org.tomlj.TomlPosition;
 import org.tomlj.TomlTable;
@@ -80,6 +83,16 @@ public final class TomlValue {
                     + Durations.formatMillis(maxMillis));
         }
         return millis;
+    }
+
+    /** Returns an RFC 3339 time with a UTC offset, which may be in quotes. */
+    public Instant asInstant() {
+        Object time =
+                value instanceof String text ? Toml.parse("time = " + text).get("time") : value;
+        if (time instanceof OffsetDateTime offsetTime) {
+            return offsetTime.toInstant();
+        }
+        throw createMismatchError("a time with a UTC offset, such as 2027-01-31T12:00:00Z");
     }
 
     /** Returns the constant whose name, in lower case, is this string. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TomlFileTest {
     private record Settings(int count, long timeoutMillis, TimeUnit unit, List<Double> percents) {}
@@ -81,6 +83,15 @@ class TomlFileTest {
         assertThatThrownBy(() -> parseSettings(lines.replace(';', '\n')))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageStartingWith("a.toml, " + expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-01-31T12:00:00Z", "'2027-01-31T12:00:00Z'", "'2027-01-31 13:00:00+01:00'"})
+    void readsTimeWithOrWithoutQuotes(String text) {
+        Instant time = TomlFile.parse(
+                "a.toml", "time = " + text, root -> root.get("time").asInstant());
+
+        assertThat(time).isEqualTo("2027-01-31T12:00:00Z");
     }
 
     @Test
