@@ -13,6 +13,7 @@ final class ClockOffsetEstimator {
 
     private long[] offsets = {};
     private long medianMillis;
+    private long uncertaintyMillis;
 
     void addPollSample(long offsetMillis) {
         addSample(offsetMillis, Math.max(POLL_SAMPLE_COUNT, offsets.length));
@@ -26,6 +27,11 @@ final class ClockOffsetEstimator {
         return offsets.length == 0 ? OptionalLong.empty() : OptionalLong.of(medianMillis);
     }
 
+    /** Returns by how much the median may be too high: three standard errors, and close to 0 if the peers agree. */
+    long getUncertaintyMillis() {
+        return uncertaintyMillis;
+    }
+
     private void addSample(long offsetMillis, int maxSampleCount) {
         if (offsets.length < maxSampleCount) {
             offsets = Arrays.copyOf(offsets, offsets.length + 1);
@@ -34,6 +40,10 @@ final class ClockOffsetEstimator {
         offsets[0] = offsetMillis;
         long[] sortedOffsets = offsets.clone();
         Arrays.sort(sortedOffsets);
-        medianMillis = sortedOffsets[sortedOffsets.length / 2];
+        int medianIndex = sortedOffsets.length / 2;
+        // The rank of the true median in a sample of n has a standard deviation of sqrt(n) / 2.
+        int lowerBoundIndex = Math.max(0, medianIndex - (int) (1.5 * Math.sqrt(sortedOffsets.length)));
+        medianMillis = sortedOffsets[medianIndex];
+        uncertaintyMillis = medianMillis - sortedOffsets[lowerBoundIndex];
     }
 }

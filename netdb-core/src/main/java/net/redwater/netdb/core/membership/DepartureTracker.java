@@ -21,6 +21,9 @@ final class DepartureTracker {
     private static final long MAX_EVIDENCE_AGE_MILLIS = 12_000;
     private static final int MAX_PROBES_PER_TICK = 64;
 
+    /** Many reports at once spread and are verified more slowly, so this many silent members add a slot to the delay. */
+    private static final int SILENT_COUNT_PER_EXTRA_SLOT = 100;
+
     /** For this long after a reply, reports about a member are taken as outdated or false. */
     private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
 
@@ -61,19 +64,20 @@ final class DepartureTracker {
     void handleHeartbeat(Contact peer, @Nullable ProbeReply reply) {
         Suspect suspect = suspects.get(peer.getPosition());
         if (!isServing(reply) && (suspect == null || suspect.cleared)) {
-            addSuspect(peer.getPosition(), Schedule.roundUpToSlot(context.getSlotClockMillis() + REMOVAL_DELAY_MILLIS));
+            // The earliest proposal wins, so a slot clock that may be behind must not shorten the others' time to
+            // probe.
+            addSuspect(
+                    peer.getPosition(),
+                    getRemovalSlotMillis(context.clockOffsets().getUncertaintyMillis()));
         } else if (isServing(reply) && suspect != null) {
             recordProbe(suspect, reply);
         }
     }
 
     void handleReport(Gossip.DepartureReport report) {
-        long latestMillis = Schedule.roundUpToSlot(context.getSlotClockMillis()
-                + REMOVAL_DELAY_MILLIS
-                + context.getParameters().maxClockSkewMillis());
         Suspect suspect = suspects.get(report.position());
         if (suspect == null) {
-            addSuspect(report.position(), Math.min(report.removalMillis(), latestMillis));
+            addSuspect(report.position(), Math.min(report.removalMillis(), getRemovalSlotMillis(Long.MAX_VALUE)));
         } else {
             suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
         }
@@ -119,7 +123,9 @@ final class DepartureTracker {
      */
     List<Member> getDueMembers(long slotMillis, long connectedSinceMillis) {
         long nowMillis = context.getMonotonicMillis();
-        return findMembers(suspect -> suspect.removalSlotMillis <= slotMillis
+        long silentCount = suspects.values().stream().filter(Suspect::isSilent).count();
+        long extraMillis = silentCount / SILENT_COUNT_PER_EXTRA_SLOT * Schedule.SLOT_MILLIS;
+        return findMembers(suspect -> suspect.removalSlotMillis + extraMillis <= slotMillis
                 && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
                 && nowMillis - suspect.lastFailureMillis <= MAX_EVIDENCE_AGE_MILLIS);
     }
@@ -135,6 +141,13 @@ final class DepartureTracker {
                 .filter(condition)
                 .map(suspect -> suspect.member)
                 .toList();
+    }
+
+    /** Returns the removal time of a member that falls silent now. {@code marginMillis} is capped at the clock skew. */
+    private long getRemovalSlotMillis(long marginMillis) {
+        long delayMillis = REMOVAL_DELAY_MILLIS
+                + Math.min(marginMillis, context.getParameters().maxClockSkewMillis());
+        return Schedule.roundUpToSlot(context.getSlotClockMillis() + delayMillis);
     }
 
     private void addSuspect(long position, long removalSlotMillis) {

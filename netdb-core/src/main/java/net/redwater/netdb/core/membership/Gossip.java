@@ -11,7 +11,9 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param memberIds the entries whose announcements the floodfill has admitted
  */
 record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
-    static final int MAX_ITEM_COUNT = 128;
+    /** This many IDs and reports together just fit in an attachment. */
+    static final int MAX_ITEM_COUNT = 255;
+
     static final Gossip EMPTY = new Gossip(List.of(), List.of());
 
     /** The member at {@code position} is silent, and should be removed at the wall time {@code removalMillis}. */
