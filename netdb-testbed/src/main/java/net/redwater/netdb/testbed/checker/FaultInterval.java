@@ -9,10 +9,7 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
     static final long RECOVERY_MICROS = 5_000_000;
 
     /** The silence after which the network starts to remove a floodfill. */
-    private static final long REMOVAL_TIMEOUT_MICROS = 60_000_000;
-
-    /** How long a router's table may lag behind a removal (R8). */
-    private static final long VIEW_LAG_MICROS = 60_000_000;
+    static final long REMOVAL_TIMEOUT_MICROS = 60_000_000;
 
     enum Kind {
         /** Crashed with its disk kept, paused, or cut off. */
@@ -25,13 +22,6 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
 
     boolean overlaps(long startMicros, long endMicros) {
         return fromMicros <= endMicros && startMicros < untilMicros + RECOVERY_MICROS;
-    }
-
-    /** Returns whether this fault has lasted so long at {@code timeMicros} that no table lists the router. */
-    boolean isRemovedAt(long timeMicros) {
-        return kind != Kind.HOSTILE
-                && timeMicros >= fromMicros + REMOVAL_TIMEOUT_MICROS + VIEW_LAG_MICROS
-                && timeMicros < untilMicros;
     }
 
     /**

@@ -38,7 +38,8 @@ final class FindingWriter {
                 kind,
                 1,
                 held.timeMicros(),
-                () -> problem + " for " + publish.key() + ": floodfill " + formatRouter(held.replica())
+                () -> problem + " for " + publish.key() + ": floodfill "
+                        + formatRouter(held.replica(), held.timeMicros())
                         + " holds " + (held.version() == 0 ? "no record" : "version " + held.version())
                         + " at " + formatTime(held.timeMicros()) + "; publish: " + formatOperation(publish)
                         + formatClosest(held.neighborhood(), held.timeMicros()));
@@ -62,9 +63,9 @@ final class FindingWriter {
     }
 
     private String formatOperation(Operation operation) {
-        return "router " + formatRouter(truth.getRouter(operation.routerIndex()))
+        return "router " + formatRouter(truth.getRouter(operation.routerIndex()), operation.endMicros())
                 + " from " + formatTime(operation.scheduledMicros()) + " to " + formatTime(operation.endMicros())
-                + " " + operation.outcome()
+                + " " + operation.outcome() + (operation.message().isEmpty() ? "" : " (" + operation.message() + ")")
                 + (operation.version() == 0 ? "" : " version " + operation.version())
                 + (operation.expiresAtMillis() == 0
                         ? ""
@@ -75,16 +76,20 @@ final class FindingWriter {
     private String formatClosest(Neighborhood neighborhood, long timeMicros) {
         return "; closest to " + HexFormat.of().toHexDigits(neighborhood.position()) + ": "
                 + neighborhood.getClosest(timeMicros).stream()
-                        .map(this::formatRouter)
+                        .map(router -> formatRouter(router, timeMicros))
                         .collect(Collectors.joining(", "));
     }
 
-    private String formatRouter(RouterTimeline router) {
+    /** Returns the index of {@code router} and its faults up to {@code timeMicros}. */
+    private String formatRouter(RouterTimeline router, long timeMicros) {
         List<String> notes = new ArrayList<>();
-        if (router.isFloodfill() && router.establishedMicros() > 0) {
-            notes.add("established at " + formatTime(router.establishedMicros()));
+        if (router.isFloodfill() && router.admission().untilMicros() > 0) {
+            notes.add("established by " + formatTime(router.admission().untilMicros()));
         }
         for (FaultInterval fault : router.faults()) {
+            if (fault.fromMicros() > timeMicros) {
+                continue;
+            }
             notes.add(fault.description() + " from " + formatTime(fault.fromMicros())
                     + (fault.untilMicros() == FaultInterval.NEVER ? "" : " to " + formatTime(fault.untilMicros())));
         }

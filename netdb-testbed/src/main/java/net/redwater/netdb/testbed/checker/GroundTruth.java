@@ -17,9 +17,12 @@ final class GroundTruth {
 
     /** {@code routers} is ordered by router index. */
     GroundTruth(List<RouterTimeline> routers, KeySpace keySpace, PublishHistory publishes) {
-        this.routers = routers;
+        RemovalEstimator estimator = new RemovalEstimator(routers);
+        this.routers = routers.stream()
+                .map(router -> router.withRemovals(estimator.estimateRemovals(router)))
+                .toList();
         this.keySpace = keySpace;
-        floodfills = new FloodfillTrie(routers);
+        floodfills = new FloodfillTrie(this.routers);
         for (Operation publish : publishes.publishes()) {
             publishedKeys.computeIfAbsent(publish.key(), this::createKeyHistory).addPublish(publish);
         }

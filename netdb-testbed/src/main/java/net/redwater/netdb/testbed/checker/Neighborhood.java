@@ -13,10 +13,15 @@ import java.util.function.Predicate;
 record Neighborhood(long position, List<RouterTimeline> candidates) {
     static final int GROUP_SIZE = 8;
 
+    /** Returns the closest of the floodfills that some table may list at {@code timeMicros}. */
     List<RouterTimeline> getClosest(long timeMicros) {
+        return selectClosest(candidate -> candidate.mayBeListedAt(timeMicros));
+    }
+
+    private List<RouterTimeline> selectClosest(Predicate<RouterTimeline> isMember) {
         List<RouterTimeline> closest = new ArrayList<>(GROUP_SIZE);
         for (int index = 0; index < candidates.size() && closest.size() < GROUP_SIZE; index++) {
-            if (candidates.get(index).isListedAt(timeMicros)) {
+            if (isMember.test(candidates.get(index))) {
                 closest.add(candidates.get(index));
             }
         }
@@ -43,9 +48,10 @@ record Neighborhood(long position, List<RouterTimeline> candidates) {
         return getShare(startMicros, predicate) < 1.0 / 3 && getShare(endMicros, predicate) < 1.0 / 3;
     }
 
-    /** Returns the fraction of the closest at {@code timeMicros} that match, or 1 if no floodfill is left. */
+    /** Returns the fraction of the closest at {@code timeMicros} that match, or 1 if no floodfill is left. While tables may differ, it takes the table with the most matches. */
     private double getShare(long timeMicros, Predicate<RouterTimeline> predicate) {
-        List<RouterTimeline> closest = getClosest(timeMicros);
+        List<RouterTimeline> closest = selectClosest(candidate ->
+                candidate.isListedAt(timeMicros) || (candidate.mayBeListedAt(timeMicros) && predicate.test(candidate)));
         int matchCount = 0;
         for (RouterTimeline replica : closest) {
             matchCount += predicate.test(replica) ? 1 : 0;

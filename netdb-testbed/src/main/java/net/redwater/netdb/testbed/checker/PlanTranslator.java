@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.checker;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Group;
@@ -15,6 +16,12 @@ import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 
 /** Translates a plan, whose times count from {@code measuredStartMicros}, into the checker's model. */
 final class PlanTranslator {
+    /** An admission is announced this long ahead, however short the probation is. */
+    private static final long MIN_ADMISSION_DELAY_MICROS = 75_000_000;
+
+    /** A new floodfill's startup, and the rounding of admission times to 10 s. */
+    private static final long ADMISSION_SLACK_MICROS = 20_000_000;
+
     private final Plan plan;
     private final long measuredStartMicros;
     private final List<Group> cutOffGroups;
@@ -22,19 +29,16 @@ final class PlanTranslator {
     PlanTranslator(Plan plan, long measuredStartMicros) {
         this.plan = plan;
         this.measuredStartMicros = measuredStartMicros;
-        cutOffGroups = plan.getPartitions().stream()
-                .map(partition -> getMinoritySide(plan, partition))
-                .toList();
+        BitSet floodfillIndexes = new BitSet();
+        plan.getRouters()
+                .forEach(router -> floodfillIndexes.set(
+                        router.index(), router.isFloodfill() && router.origin() == PlannedRouter.Origin.INITIAL));
+        cutOffGroups = PartitionResolver.findCutOffGroups(
+                plan.getPartitions(), plan.getRouters().size(), floodfillIndexes);
     }
 
     List<RouterTimeline> createTimelines() {
-        return plan.getRouters().stream()
-                .map(router -> new RouterTimeline(
-                        router.index(),
-                        plan.getRouterKey(router.index()).getPosition(),
-                        getEstablishedMicros(router),
-                        createFaults(router.index())))
-                .toList();
+        return plan.getRouters().stream().map(this::createTimeline).toList();
     }
 
     Measurement createMeasurement(long clockAllowanceMicros) {
@@ -58,17 +62,35 @@ final class PlanTranslator {
                 event.interval().untilMillis() / 1000.0);
     }
 
-    private long getEstablishedMicros(PlannedRouter router) {
+    private RouterTimeline createTimeline(PlannedRouter router) {
+        List<FaultInterval> faults = createFaults(router.index());
+        return new RouterTimeline(
+                router.index(),
+                plan.getRouterKey(router.index()).getPosition(),
+                boundAdmission(router, faults),
+                faults);
+    }
+
+    private Period boundAdmission(PlannedRouter router, List<FaultInterval> faults) {
         if (!router.isFloodfill()) {
-            return FaultInterval.NEVER;
+            return Period.at(FaultInterval.NEVER);
         }
-        if (router.origin() == PlannedRouter.Origin.INITIAL) {
-            return 0;
+        if (router.isEstablishedOnArrival()) {
+            return Period.at(router.origin() == PlannedRouter.Origin.INITIAL ? 0 : toMicros(router.joinMillis()));
         }
-        long probationMillis = router.isEstablishedOnArrival()
-                ? 0
-                : plan.getNetwork().parameters().probationMillis();
-        return toMicros(router.joinMillis() + probationMillis);
+        long probationMicros = plan.getScenario().network().probationMillis() * 1000;
+        long clockDifferenceMicros = 2 * plan.getScenario().network().clockSkewMillis() * 1000;
+        long maxDelayMicros =
+                Math.max(probationMicros, MIN_ADMISSION_DELAY_MICROS) + ADMISSION_SLACK_MICROS + clockDifferenceMicros;
+        long joinMicros = toMicros(router.joinMillis());
+        long latestMicros = joinMicros + maxDelayMicros;
+        for (FaultInterval fault : faults) {
+            // A candidate that falls silent may have to start over.
+            if (fault.kind() != FaultInterval.Kind.HOSTILE && fault.fromMicros() < latestMicros) {
+                latestMicros = Math.max(latestMicros, fault.untilMicros() + maxDelayMicros);
+            }
+        }
+        return new Period(joinMicros + Math.max(0, probationMicros - clockDifferenceMicros), latestMicros);
     }
 
     /** A hostile relay is no fault here: the promises allow only for faulty replicas. */
@@ -95,6 +117,7 @@ final class PlanTranslator {
                 faults.add(createFault(FaultInterval.Kind.UNREACHABLE, group.interval(), "cut off"));
             }
         }
+        faults.sort(Comparator.comparingLong(FaultInterval::fromMicros));
         return List.copyOf(faults);
     }
 
@@ -105,18 +128,5 @@ final class PlanTranslator {
 
     private long toMicros(long scenarioMillis) {
         return measuredStartMicros + scenarioMillis * 1000;
-    }
-
-    /** If a partition's group has more than half of the initial floodfills, the rest are the ones cut off (R15). */
-    private static Group getMinoritySide(Plan plan, Group partition) {
-        long floodfillCount = partition.memberIndexes().stream()
-                .filter(index -> plan.getRouters().get(index).isEstablishedOnArrival())
-                .count();
-        if (2 * floodfillCount <= plan.getScenario().network().floodfillCount()) {
-            return partition;
-        }
-        BitSet otherIndexes = (BitSet) partition.memberIndexes().clone();
-        otherIndexes.flip(0, plan.getRouters().size());
-        return new Group(partition.interval(), otherIndexes);
     }
 }

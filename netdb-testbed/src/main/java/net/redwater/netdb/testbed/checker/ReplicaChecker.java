@@ -15,6 +15,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
 
     private record Acknowledgement(Neighborhood neighborhood, Operation publish, long timeMicros) {}
 
+    private final GroundTruth truth;
     private final RouterTimeline replica;
     private final PlacementIndex placements;
     private final PartialReport report;
@@ -22,6 +23,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     private final Map<Long, Acknowledgement> acknowledgementsByPosition = new LinkedHashMap<>();
 
     ReplicaChecker(GroundTruth truth, PlacementIndex placements, PartialReport report, int routerIndex) {
+        this.truth = truth;
         this.placements = placements;
         this.report = report;
         replica = truth.getRouter(routerIndex);
@@ -99,7 +101,9 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         if (!isAmongClosest(neighborhood, windowStartMicros) || !isAmongClosest(neighborhood, nowMicros)) {
             return false;
         }
-        if (isAmongClosest(neighborhood, save.startMicros()) && !replica.isFaulty(save.startMicros(), nowMicros)) {
+        if (truth.isConnected(save)
+                && isAmongClosest(neighborhood, save.startMicros())
+                && !replica.isFaulty(save.startMicros(), nowMicros)) {
             return true;
         }
         return neighborhood.hasTolerableFaults(windowStartMicros, nowMicros)
@@ -107,6 +111,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     }
 
     private boolean isAmongClosest(Neighborhood neighborhood, long timeMicros) {
-        return neighborhood.getClosest(timeMicros).contains(replica);
+        return replica.isListedAt(timeMicros)
+                && neighborhood.getClosest(timeMicros).contains(replica);
     }
 }

@@ -7,25 +7,38 @@ import java.util.function.Predicate;
  * What the scenario does to one router.
  *
  * @param position the first 64 bits of its router key
- * @param establishedMicros when it becomes an established floodfill, or {@link FaultInterval#NEVER}
+ * @param admission bounds the time at which it becomes an established floodfill, which may be {@link FaultInterval#NEVER}
  */
-record RouterTimeline(int index, long position, long establishedMicros, List<FaultInterval> faults) {
+record RouterTimeline(int index, long position, Period admission, List<FaultInterval> faults, Removals removals) {
+    RouterTimeline(int index, long position, Period admission, List<FaultInterval> faults) {
+        this(index, position, admission, faults, Removals.NONE);
+    }
+
+    RouterTimeline withRemovals(Removals newRemovals) {
+        return new RouterTimeline(index, position, admission, faults, newRemovals);
+    }
+
     boolean isFloodfill() {
-        return establishedMicros != FaultInterval.NEVER;
+        return admission.fromMicros() != FaultInterval.NEVER;
     }
 
     /** Returns whether it is an established floodfill that some table may list at {@code timeMicros}. */
+    boolean mayBeListedAt(long timeMicros) {
+        return admission.fromMicros() <= timeMicros && !Period.anyContains(removals.certain(), timeMicros);
+    }
+
+    /** Returns whether every table lists it at {@code timeMicros}. */
     boolean isListedAt(long timeMicros) {
-        return establishedMicros <= timeMicros && !hasFault(fault -> fault.isRemovedAt(timeMicros));
+        return admission.untilMicros() <= timeMicros && !Period.anyContains(removals.possible(), timeMicros);
     }
 
     boolean isAlwaysListed() {
-        return isListedAt(0) && !hasFault(fault -> fault.isRemovedAt(fault.untilMicros() - 1));
+        return isListedAt(0) && removals.possible().isEmpty();
     }
 
     /** Returns whether it is faulty as a replica at any time in the range; a new replica needs time to catch up too. */
     boolean isFaulty(long startMicros, long endMicros) {
-        return startMicros < establishedMicros + FaultInterval.RECOVERY_MICROS
+        return startMicros < admission.untilMicros() + FaultInterval.RECOVERY_MICROS
                 || hasFault(fault -> fault.overlaps(startMicros, endMicros));
     }
 

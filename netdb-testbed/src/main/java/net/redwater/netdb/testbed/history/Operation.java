@@ -10,6 +10,7 @@ import net.redwater.netdb.core.client.OperationResult;
  * @param expiresAtMillis the expiry of the record that was saved or found, or 0
  * @param bodyChecksum the CRC-32C of the body that was published or found, or 0
  * @param clockOffsetMillis the router's clock minus the host's at {@code endMicros}
+ * @param message the reason of a failure, or empty
  */
 public record Operation(
         int routerIndex,
@@ -21,7 +22,8 @@ public record Operation(
         long version,
         long expiresAtMillis,
         int bodyChecksum,
-        long clockOffsetMillis) {
+        long clockOffsetMillis,
+        String message) {
 
     /** Every call has to end within this time (R6). */
     public static final long DEADLINE_MICROS = 10_000_000;

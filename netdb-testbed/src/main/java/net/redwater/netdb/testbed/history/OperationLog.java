@@ -35,7 +35,9 @@ final class OperationLog {
                 .append(swapZero(operation.version(), startMillis) - startMillis)
                 .append(swapZero(operation.expiresAtMillis(), startMillis) - startMillis)
                 .append(operation.bodyChecksum())
-                .append(operation.clockOffsetMillis());
+                .append(operation.clockOffsetMillis())
+                .append(operation.message().length());
+        operation.message().chars().forEach(log::append);
         previousRouterIndex = operation.routerIndex();
         previousScheduledMicros = operation.scheduledMicros();
     }
@@ -91,7 +93,16 @@ final class OperationLog {
                     swapZero(cursor.read() + startMillis, startMillis),
                     swapZero(cursor.read() + startMillis, startMillis),
                     (int) cursor.read(),
-                    cursor.read());
+                    cursor.read(),
+                    readMessage());
+        }
+
+        private String readMessage() {
+            StringBuilder message = new StringBuilder(0);
+            for (long remainingCount = cursor.read(); remainingCount > 0; remainingCount--) {
+                message.append((char) cursor.read());
+            }
+            return message.toString();
         }
     }
 }

@@ -17,12 +17,17 @@ final class PendingOperation {
     private long version;
     private long expiresAtMillis;
     private int bodyChecksum;
+    private String message = "";
 
     PendingOperation(int routerIndex, KeyId key, long scheduledMicros, long startMicros) {
         this.routerIndex = routerIndex;
         this.key = key;
         this.scheduledMicros = Math.min(scheduledMicros, startMicros);
         this.startMicros = startMicros;
+    }
+
+    void setMessage(String message) {
+        this.message = message;
     }
 
     void setVersion(long version) {
@@ -72,6 +77,7 @@ final class PendingOperation {
                 version,
                 expiresAtMillis,
                 bodyChecksum,
-                clockOffsetMillis);
+                clockOffsetMillis,
+                message);
     }
 }

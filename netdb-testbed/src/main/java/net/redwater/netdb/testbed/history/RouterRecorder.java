@@ -21,6 +21,9 @@ import net.redwater.netdb.core.wire.RequestType;
 
 /** The history of one router, kept across its restarts. Only the router's thread may record. */
 public final class RouterRecorder {
+    /** Bounds the memory for the reasons of failures, of which a collapsing network has millions. */
+    private static final int MAX_MESSAGE_COUNT = 16;
+
     private final int routerIndex;
     private final LongSupplier clockMicros;
     private final OperationLog lookups = new OperationLog();
@@ -31,6 +34,7 @@ public final class RouterRecorder {
     private final TrafficMonitor trafficMonitor;
     private final AnonymityMonitor anonymityMonitor;
     private LongSupplier wallClockMillis;
+    private int messageCount;
     private boolean exported;
     private Increment.OpenState importedState = Increment.OpenState.EMPTY;
 
@@ -225,6 +229,10 @@ public final class RouterRecorder {
                 log.append(completeOperation(operation, Outcome.ABANDONED));
             }
             operation.setRecord(saved.record());
+        } else if (result instanceof OperationResult.Unavailable unavailable && messageCount++ < MAX_MESSAGE_COUNT) {
+            operation.setMessage(unavailable.message());
+        } else if (result instanceof OperationResult.Rejected rejected && messageCount++ < MAX_MESSAGE_COUNT) {
+            operation.setMessage(rejected.reason().name());
         }
         log.append(completeOperation(operation, Outcome.of(result)));
     }

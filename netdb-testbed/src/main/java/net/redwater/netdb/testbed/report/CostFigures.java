@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Comparator;
 import java.util.stream.LongStream;
 import net.redwater.netdb.testbed.history.TrafficCounter;
 
@@ -63,7 +64,7 @@ final class CostFigures {
                 .sorted()
                 .toArray();
         long usualRate = singleEpochRates[singleEpochRates.length / 2];
-        Window worst = timeline.findWorstWindow(CostFigures::getStoreRate);
+        Window worst = timeline.findWorstWindow(Comparator.comparingDouble(CostFigures::getStoreRate));
         long worstRate = Math.round(getStoreRate(worst));
         node.put("count", sums.getStoreCount())
                 .put("per_second", divide(sums.getStoreCount(), total.lengthSeconds()))

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -88,8 +89,10 @@ final class JsonReport {
             Timeline timeline,
             Function<IntervalStatistics, OperationStatistics> selector,
             List<Status> statuses) {
-        Window worst = timeline.findWorstWindow(
-                window -> selector.apply(window.statistics()).getLatencyMillis(99));
+        Comparator<OperationStatistics> severity = Comparator.comparingDouble(
+                        (OperationStatistics operations) -> operations.getLatencyMillis(99))
+                .thenComparingLong(OperationStatistics::getFailedCount);
+        Window worst = timeline.findWorstWindow(Comparator.comparing(selector.compose(Window::statistics), severity));
         ObjectNode node = parent.putObject("worst_window").put("start_s", worst.startSecond());
         putOperations(node, selector.apply(worst.statistics()), worst.lengthSeconds(), statuses);
     }

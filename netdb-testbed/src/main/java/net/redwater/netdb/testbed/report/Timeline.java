@@ -2,7 +2,6 @@ package net.redwater.netdb.testbed.report;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,8 +47,8 @@ public record Timeline(int durationSeconds, int intervalSeconds, List<IntervalSt
         return streamWindows(Math.min(WINDOW_SECONDS / intervalSeconds, intervals.size()));
     }
 
-    Window findWorstWindow(ToDoubleFunction<Window> measure) {
-        return streamSlidingWindows().max(Comparator.comparingDouble(measure)).orElseThrow();
+    Window findWorstWindow(Comparator<Window> severity) {
+        return streamSlidingWindows().max(severity).orElseThrow();
     }
 
     private Stream<Window> streamWindows(int intervalCount) {

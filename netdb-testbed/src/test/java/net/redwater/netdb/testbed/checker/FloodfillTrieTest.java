@@ -22,13 +22,15 @@ class FloodfillTrieTest {
             routers.add(new RouterTimeline(
                     index,
                     random.nextLong(),
-                    random.nextInt(4) == 0 ? random.nextLong(runMicros) : 0,
+                    Period.at(random.nextInt(4) == 0 ? random.nextLong(runMicros) : 0),
                     random.nextInt(4) == 0 ? List.of(departure) : List.of()));
         }
+        RemovalEstimator estimator = new RemovalEstimator(routers);
+        routers.replaceAll(router -> router.withRemovals(estimator.estimateRemovals(router)));
         long position = random.nextLong();
         long timeMicros = random.nextLong(runMicros);
         List<RouterTimeline> expected = routers.stream()
-                .filter(router -> router.isListedAt(timeMicros))
+                .filter(router -> router.mayBeListedAt(timeMicros))
                 .sorted(Comparator.comparing(router -> router.position() ^ position, Long::compareUnsigned))
                 .limit(8)
                 .toList();

@@ -92,6 +92,13 @@ class FreshnessCheckerTest {
     }
 
     @Test
+    void keepsSilentFloodfillsListedWhileAThirdOfAllAreSilent() {
+        run.addFault(UNREACHABLE, 0, SyntheticRun.NEVER, 0, 1, 2, 19, 20, 21, 22, 23);
+        run.addLookup(130, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
     void judgesALookupByTheReplicasOfItsEpoch() {
         run.addFault(HOSTILE, 0, SyntheticRun.NEVER, 0, 1, 2);
         run.addLookup(SyntheticRun.ROTATION_SECOND + 1, UNAVAILABLE);

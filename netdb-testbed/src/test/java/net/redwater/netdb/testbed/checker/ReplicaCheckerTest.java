@@ -58,6 +58,22 @@ class ReplicaCheckerTest {
     }
 
     @Test
+    void countsTheSixtySecondsFromTheReadmissionOfARemovedReplica() {
+        run.addFault(FaultInterval.Kind.UNREACHABLE, 5, 100, 0);
+        run.addSnapshot(280, 0, oldVersion);
+        run.addSnapshot(290, 0, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void requiresASaveFromTheOtherSideOfAPartitionOnlyAfterItsEnd() {
+        run.addFault(FaultInterval.Kind.UNREACHABLE, 5, 50, 0, 1, 2, SyntheticRun.PUBLISHER);
+        run.addSnapshot(110, 3, oldVersion);
+        run.addSnapshot(120, 3, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
     void exemptsLostDisksAndHostileReplicas() {
         run.addFault(FaultInterval.Kind.DISK_LOSS, 11, 12, 0);
         run.addFault(FaultInterval.Kind.HOSTILE, 0, 12, 1);

@@ -51,8 +51,8 @@ final class SyntheticRun {
 
     SyntheticRun() {
         for (int index = 0; index <= READER; index++) {
-            routers.add(
-                    new RouterTimeline(index, index, index < PUBLISHER ? 0 : FaultInterval.NEVER, new ArrayList<>()));
+            routers.add(new RouterTimeline(
+                    index, index, Period.at(index < PUBLISHER ? 0 : FaultInterval.NEVER), new ArrayList<>()));
             history.createRecorder(index);
         }
     }
@@ -74,7 +74,10 @@ final class SyntheticRun {
             routers.set(
                     index,
                     new RouterTimeline(
-                            index, index, toMicros(second), routers.get(index).faults()));
+                            index,
+                            index,
+                            Period.at(toMicros(second)),
+                            routers.get(index).faults()));
         }
     }
 

@@ -46,8 +46,10 @@ class HistoryFormatTest {
                         version,
                         0,
                         index,
-                        -7),
-                new Operation(3, SyntheticRecords.KEY, 1, timeMicros, 2, outcome, 0, timeMicros / 1000, -1, version));
+                        -7,
+                        "no tunnel"),
+                new Operation(
+                        3, SyntheticRecords.KEY, 1, timeMicros, 2, outcome, 0, timeMicros / 1000, -1, version, ""));
         assertThat(OperationLog.decode(OperationLog.encode(operations))).isEqualTo(operations);
     }
 
@@ -76,7 +78,8 @@ class HistoryFormatTest {
                     version,
                     version + 660_000,
                     random.nextInt(),
-                    12_345));
+                    12_345,
+                    ""));
         }
         Path file = directory.resolve("publishes");
         new PublishHistory(publishes).write(file);

@@ -170,6 +170,6 @@ class ReportTest {
     }
 
     private static Operation createOperation(long latencyMicros, Outcome outcome) {
-        return new Operation(0, KeyId.ofService(0), 0, 0, latencyMicros, outcome, 0, 0, 0, 0);
+        return new Operation(0, KeyId.ofService(0), 0, 0, latencyMicros, outcome, 0, 0, 0, 0, "");
     }
 }
