@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
@@ -27,6 +28,12 @@ final class RouterSettingsOptions {
             paramLabel = "IP:PORT",
             description = "The address that other routers send to, if it is not --udp-listen.")
     private @Nullable Endpoint udpAdvertise;
+
+    @Option(
+            names = "--public",
+            description =
+                    "Declare the UDP port open instead of testing it. A small network has too few floodfills for the test.")
+    private boolean declaredPublic;
 
     @Option(
             names = "--api-listen",
@@ -60,6 +67,11 @@ final class RouterSettingsOptions {
                 "--udp-advertise",
                 udpAdvertise,
                 config.udpAdvertise().orElse(config.udpListen()));
+        requireMatch(
+                directory,
+                "reachability (--public)",
+                declaredPublic ? Reachability.PUBLIC : null,
+                config.reachability());
         requireMatch(directory, "--api-listen", apiListen, config.apiListen());
         requireMatch(directory, "--floodfill", floodfill, config.floodfill());
         requireMatch(directory, "--bandwidth", bandwidth, config.bandwidthKbytesPerSecond());
@@ -84,6 +96,9 @@ final class RouterSettingsOptions {
         Optional.ofNullable(apiListen).ifPresent(builder::apiListen);
         Optional.ofNullable(floodfill).ifPresent(builder::floodfill);
         Optional.ofNullable(bandwidth).ifPresent(builder::bandwidthKbytesPerSecond);
+        if (declaredPublic) {
+            builder.reachability(Reachability.PUBLIC);
+        }
         return builder.build();
     }
 

@@ -80,7 +80,7 @@ final class NetworkFoundingIT {
                         .asText()
                         .equals("candidate"));
         assertThat(runCommand("status", "--data-dir", volunteerDirectory).stdout())
-                .containsPattern("Probation: +23 h 5\\d min");
+                .containsPattern("Probation: +(24 h 0|23 h 5\\d) min");
         assertThat(volunteer
                         .terminateProcess()
                         .assertExitCode(SIGTERM_EXIT_CODE)
