@@ -3,6 +3,7 @@ package net.redwater.netdb.core.client;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -19,6 +20,11 @@ final class AttemptScheduler {
     private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 24;
 
+    /** Moving to each other tunnel of a pool costs no retry budget. */
+    private static final int FREE_RELAY_REFUSAL_COUNT = 3;
+
+    private static final long RELAY_RETRY_AFTER_MILLIS = 1000;
+
     /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
     interface Operation {
         /** Returns the request for {@code attempt}, or null if its tunnel can reach no replica that is needed. */
@@ -31,7 +37,13 @@ final class AttemptScheduler {
         /** Returns the least delay before the next attempt. */
         long handleResponse(Attempt attempt, Request request, Response response);
 
+        /** Returns the BUSY result to end with if another attempt would add to the replicas' overload. */
+        Optional<OperationResult> findOverloadResult();
+
         void handleTimeout();
+
+        /** Ends the operation with {@code result}. */
+        void finish(OperationResult result);
     }
 
     private final ClientContext context;
@@ -43,6 +55,7 @@ final class AttemptScheduler {
     private boolean waitingForTunnel;
     private boolean stopped;
     private int responseCount;
+    private int relayRefusalCount;
 
     AttemptScheduler(ClientContext context, Operation operation) {
         this.context = context;
@@ -50,6 +63,7 @@ final class AttemptScheduler {
     }
 
     void start(long deadlineMillis) {
+        context.retryBudget().recordOperation();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
         demand = context.tunnels().addDemand(() -> {
             if (waitingForTunnel && !stopped) {
@@ -67,12 +81,20 @@ final class AttemptScheduler {
         demand.cancel();
     }
 
+    /** Sends the next attempt without the remaining delay. */
+    void retryNow() {
+        scheduleAttempt(0);
+    }
+
     int getResponseCount() {
         return responseCount;
     }
 
     /** Returns the most likely reason for a timeout. */
-    OperationResult.Unavailable describeTimeout() {
+    OperationResult describeTimeout() {
+        if (relayRefusalCount > 0) {
+            return new OperationResult.Busy(RELAY_RETRY_AFTER_MILLIS);
+        }
         String message;
         if (context.membership().isIsolated()) {
             message = "this router cannot reach most floodfills";
@@ -107,10 +129,39 @@ final class AttemptScheduler {
                 + attempt.index() * POLL_INTERVAL_MILLIS);
         sent.request = tunnel.send(request, response -> {
             sent.answered = true;
-            responseCount++;
-            long minDelayMillis = operation.handleResponse(attempt, request, response);
-            scheduleRetry(minDelayMillis);
+            if (response.relayBusy()) {
+                handleRelayRefusal();
+            } else {
+                handleResponse(attempt, request, response);
+            }
         });
+    }
+
+    private void handleResponse(Attempt attempt, Request request, Response response) {
+        responseCount++;
+        long minDelayMillis = operation.handleResponse(attempt, request, response);
+        if (!stopped) {
+            operation
+                    .findOverloadResult()
+                    .ifPresentOrElse(
+                            result -> retryWithinBudget(minDelayMillis, result), () -> scheduleRetry(minDelayMillis));
+        }
+    }
+
+    private void handleRelayRefusal() {
+        if (++relayRefusalCount <= FREE_RELAY_REFUSAL_COUNT) {
+            scheduleRetry(0);
+        } else {
+            retryWithinBudget(RELAY_RETRY_AFTER_MILLIS, new OperationResult.Busy(RELAY_RETRY_AFTER_MILLIS));
+        }
+    }
+
+    private void retryWithinBudget(long minDelayMillis, OperationResult busyResult) {
+        if (context.retryBudget().acquireRetry()) {
+            scheduleRetry(minDelayMillis);
+        } else {
+            operation.finish(busyResult);
+        }
     }
 
     private void scheduleRetry(long minDelayMillis) {

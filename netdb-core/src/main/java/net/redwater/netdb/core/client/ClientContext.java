@@ -11,13 +11,15 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 
-/** What the operations of one identity work with. Only {@code tunnels} is the identity's own; the rest is read-only. */
+/** What the operations of one identity work with. Its tunnels and budgets are its own; the rest is read-only. */
 record ClientContext(
         Environment environment,
         NetworkDefinition network,
         MembershipView membership,
         RecordValidator validator,
-        TunnelPool tunnels) {
+        TunnelPool tunnels,
+        RetryBudget retryBudget,
+        WorkBudget workBudget) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
     }

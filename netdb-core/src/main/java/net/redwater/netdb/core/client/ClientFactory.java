@@ -53,6 +53,13 @@ public final class ClientFactory {
     }
 
     private ClientContext createContext(TunnelPool tunnels) {
-        return new ClientContext(environment, network, membership, validator, tunnels);
+        return new ClientContext(
+                environment,
+                network,
+                membership,
+                validator,
+                tunnels,
+                new RetryBudget(environment.clock()),
+                new WorkBudget(environment.clock()));
     }
 }

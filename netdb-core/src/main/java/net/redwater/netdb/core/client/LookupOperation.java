@@ -3,6 +3,7 @@ package net.redwater.netdb.core.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -86,8 +87,16 @@ final class LookupOperation implements AttemptScheduler.Operation {
     @Override
     public long handleResponse(Attempt attempt, Request request, Response response) {
         tally.recordResponse(attempt, request, response);
-        // The first retry brings in the replicas that were not asked, whatever the others' retry_after says.
-        return finishIfComplete(false) || attempt.index() == 0 ? 0 : states.getRetryDelayMillis();
+        if (finishIfComplete(false)) {
+            return 0;
+        }
+        // The first retry brings in the replicas that were not asked, whatever the retry_after of a few says.
+        return attempt.index() == 0 && !states.areOverloaded(getGroups()) ? 0 : states.getRetryDelayMillis();
+    }
+
+    @Override
+    public Optional<OperationResult> findOverloadResult() {
+        return states.areOverloaded(getGroups()) ? states.findBusyResult() : Optional.empty();
     }
 
     @Override
@@ -219,7 +228,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return new OperationResult.Unavailable("this router could not save the record's version to its disk");
     }
 
-    private void finish(OperationResult result) {
+    @Override
+    public void finish(OperationResult result) {
         if (!finished) {
             finished = true;
             scheduler.stop();

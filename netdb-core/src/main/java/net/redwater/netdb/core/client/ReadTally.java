@@ -121,9 +121,10 @@ final class ReadTally {
                             && VersionMemory.SeenVersion.of(newestRecord)
                                     .isLive(context.environment().clock()));
         }
+        // An overloaded replica omits some refusals, so once it has been busy, its silence is no evidence.
         return restAreSilent
                 && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT).isMet(this::hasAnswer)
-                && missing.stream().allMatch(state -> state.getMissCount() >= NO_QUORUM_MISS_COUNT);
+                && missing.stream().allMatch(state -> !state.isBusy() && state.getMissCount() >= NO_QUORUM_MISS_COUNT);
     }
 
     private boolean hasAnswer(Contact replica) {

@@ -60,6 +60,17 @@ final class ReplicaState {
 
     /** BUSY and NOT_READY are neither answers nor silence (R6). */
     boolean isRefusing() {
-        return reply instanceof DirectoryReply.Busy || reply instanceof DirectoryReply.NotReady;
+        return isBusy() || reply instanceof DirectoryReply.NotReady;
+    }
+
+    boolean isBusy() {
+        return reply instanceof DirectoryReply.Busy;
+    }
+
+    /** Returns whether nothing suggests that the replica would fail a store with {@code workBits} of proof of work. */
+    boolean mayAccept(int workBits) {
+        return reply instanceof DirectoryReply.Busy busy
+                ? busy.priceBits() > 0 && busy.priceBits() <= workBits
+                : reply instanceof DirectoryReply.Stored || (reply == null && missCount == 0);
     }
 }

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** The states of all replicas that one operation has asked. */
@@ -39,11 +40,22 @@ final class ReplicaStates {
                 state.clearMisses();
             }
         }
+        for (Response.Refusal refusal : response.refusals()) {
+            ReplicaState state = getState(refusal.floodfill());
+            state.clearMisses();
+            // It is not authenticated, so it does not replace what the replica itself has confirmed.
+            if (!(state.reply instanceof DirectoryReply.Stored)
+                    && (state.reply == null || attempt.startMillis() >= state.attemptStartMillis)) {
+                state.reply = new DirectoryReply.Busy(refusal.retryAfterMillis());
+            }
+        }
         if (response.timedOut()) {
             request.targets().stream()
                     .map(Request.Target::floodfill)
                     .filter(target -> response.replies().stream()
                             .noneMatch(reply -> reply.floodfill().equals(target)))
+                    .filter(target -> response.refusals().stream()
+                            .noneMatch(refusal -> refusal.floodfill().equals(target)))
                     .forEach(target -> getState(target).recordMiss(attempt));
         }
     }
@@ -57,6 +69,18 @@ final class ReplicaStates {
                         : NOT_READY_DELAY_MILLIS)
                 .min()
                 .orElse(0);
+    }
+
+    /** Returns whether more members of both groups are busy than may be hostile. */
+    boolean areOverloaded(ReplicaGroups groups) {
+        return Stream.of(groups.closest(), groups.senior())
+                .allMatch(group -> new Quorum(group, ReplicaGroups.getMaxFaultCount(group) + 1)
+                        .isMet(member -> getState(member).isBusy()));
+    }
+
+    boolean hasPrice(int priceBits) {
+        return states.values().stream()
+                .anyMatch(state -> state.reply instanceof DirectoryReply.Busy busy && busy.priceBits() == priceBits);
     }
 
     /** Returns a BUSY result if any replica's latest reply is BUSY. */

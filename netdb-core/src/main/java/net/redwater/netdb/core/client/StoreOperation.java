@@ -2,6 +2,7 @@ package net.redwater.netdb.core.client;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -50,6 +51,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private final Listener listener;
     private final ReplicaStates states = new ReplicaStates();
     private final AttemptScheduler scheduler;
+    private final WorkSolver solver;
 
     /** Whether some attempt was sufficient to finish unconfirmed at the timeout. */
     private boolean savedAsLastResort;
@@ -60,6 +62,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
         this.record = record;
         this.listener = listener;
         scheduler = new AttemptScheduler(context, this);
+        solver = new WorkSolver(
+                context.environment(), new StoreQuery(routingKey, record.getStamp()), scheduler::retryNow);
     }
 
     void start(long deadlineMillis) {
@@ -68,6 +72,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     void cancel() {
         scheduler.stop();
+        solver.stop();
     }
 
     @Override
@@ -81,7 +86,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
         if (targets.isEmpty()) {
             return null;
         }
-        byte[] payload = new StoreQuery(routingKey, record.getStamp()).encode(RequestType.STORE);
+        byte[] payload = solver.getQuery().encode(RequestType.STORE);
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         long timeoutMillis = Math.max(
                 attempt.index() == 0 ? FIRST_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
@@ -95,7 +100,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
                         : CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),
                 attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
                 record.getBytes(),
-                attempt.index() > 0,
+                // Each replica that gets the upload floods it, which would multiply an overload.
+                attempt.index() > 0 && !states.areOverloaded(getGroups()),
                 (int) timeoutMillis);
     }
 
@@ -119,8 +125,19 @@ final class StoreOperation implements AttemptScheduler.Operation {
             handleTimeout();
         } else {
             savedAsLastResort |= isSufficientWithoutQuorums(groups, true);
+            payPrice();
         }
-        return attempt.index() == 0 ? 0 : states.getRetryDelayMillis();
+        return attempt.index() == 0 && !solver.isSolving() && !states.areOverloaded(groups)
+                ? 0
+                : states.getRetryDelayMillis();
+    }
+
+    /** An attempt that is paid for with work needs no retry budget. */
+    @Override
+    public Optional<OperationResult> findOverloadResult() {
+        return !solver.isSolving() && !savedAsLastResort && states.areOverloaded(getGroups())
+                ? states.findBusyResult()
+                : Optional.empty();
     }
 
     @Override
@@ -131,6 +148,23 @@ final class StoreOperation implements AttemptScheduler.Operation {
                         : states.findRejectedResult(getGroups().senior())
                                 .or(states::findBusyResult)
                                 .orElseGet(scheduler::describeTimeout));
+    }
+
+    /** Solves for the lowest price at which the quorums are possible, so a few hostile replicas cannot raise it. */
+    private void payPrice() {
+        List<Quorum> quorums = getQuorums(ReplicaGroups::getWriteQuorums);
+        int maxBits = context.workBudget().getMaxBits();
+        int priceBits = 0;
+        for (int bits = 0; bits <= maxBits; bits++) {
+            int offeredBits = bits;
+            if (states.hasPrice(offeredBits)) {
+                priceBits = offeredBits;
+            }
+            if (Quorum.areMet(quorums, member -> states.getState(member).mayAccept(offeredBits))) {
+                break;
+            }
+        }
+        solver.solvePrice(priceBits);
     }
 
     private ReplicaGroups getGroups() {
@@ -210,8 +244,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return newest.equals(record) ? null : newest;
     }
 
-    private void finish(OperationResult result) {
-        scheduler.stop();
+    @Override
+    public void finish(OperationResult result) {
+        cancel();
+        context.workBudget().recordResult(result);
         listener.handleResult(result);
     }
 }

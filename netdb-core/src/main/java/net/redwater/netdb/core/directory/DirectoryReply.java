@@ -18,7 +18,7 @@ public sealed interface DirectoryReply {
                 case Answer.PROVISIONAL_CODE -> new Answer(VersionStamp.read(reader), true);
                 case Stored.CODE -> new Stored();
                 case NotReady.CODE -> new NotReady();
-                case Busy.CODE -> new Busy(reader.readU16());
+                case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
                 default -> throw new MalformedMessageException("unknown reply code " + code);
             };
@@ -67,13 +67,21 @@ public sealed interface DirectoryReply {
         }
     }
 
-    /** The replica is overloaded or cannot write. */
-    record Busy(int retryAfterMillis) implements DirectoryReply {
+    /** The replica is overloaded or cannot write. {@code priceBits} is the {@link ProofOfWork} that a store needs, or 0. */
+    record Busy(int retryAfterMillis, int priceBits) implements DirectoryReply {
         private static final int CODE = 5;
+
+        public Busy(int retryAfterMillis) {
+            this(retryAfterMillis, 0);
+        }
 
         @Override
         public byte[] encode() {
-            return new ByteWriter(3).writeU8(CODE).writeU16(retryAfterMillis).toByteArray();
+            return new ByteWriter(4)
+                    .writeU8(CODE)
+                    .writeU16(retryAfterMillis)
+                    .writeU8(priceBits)
+                    .toByteArray();
         }
     }
 

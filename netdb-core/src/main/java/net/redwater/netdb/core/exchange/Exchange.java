@@ -2,6 +2,8 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -18,23 +20,44 @@ public final class Exchange {
     static final int MAX_RELAYED_ATTACHMENTS = 4;
 
     private final Environment environment;
+    private final LoadControl loadControl;
     private final byte[] prologue;
     private final LongFunction<@Nullable Endpoint> floodfillResolver;
     private final FanOutDispatcher dispatcher;
     private final QueryServer server;
     private int relayedRequestCount;
 
-    /** {@code floodfillResolver} returns the endpoint of the floodfill at a position, or null if there is none. */
+    /** Creates an exchange without a bandwidth limit. */
     public Exchange(
             Environment environment,
             NetworkParameters parameters,
             RouterIdentity identity,
             LongFunction<@Nullable Endpoint> floodfillResolver) {
+        this(
+                environment,
+                parameters,
+                identity,
+                floodfillResolver,
+                LoadControl.createUnlimited(environment, parameters));
+    }
+
+    /** {@code floodfillResolver} returns the endpoint of the floodfill at a position, or null if there is none. */
+    public Exchange(
+            Environment environment,
+            NetworkParameters parameters,
+            RouterIdentity identity,
+            LongFunction<@Nullable Endpoint> floodfillResolver,
+            LoadControl loadControl) {
         this.environment = environment;
+        this.loadControl = loadControl;
         this.floodfillResolver = floodfillResolver;
         prologue = new ByteWriter(Long.BYTES).writeLong(parameters.networkId()).toByteArray();
         dispatcher = new FanOutDispatcher(environment);
-        server = new QueryServer(environment, prologue, identity.encryptionKeyPair());
+        server = new QueryServer(environment, loadControl, prologue, identity.encryptionKeyPair());
+    }
+
+    public LoadControl getLoadControl() {
+        return loadControl;
     }
 
     /** Sets the handler of {@code type}. Queries of a type without a handler are dropped. */
@@ -52,13 +75,19 @@ public final class Exchange {
         return new SealedRequest(environment, prologue, request);
     }
 
+    /** Returns whether this router is below its limit of concurrent relayed requests. */
+    public boolean canRelay() {
+        return relayedRequestCount < MAX_RELAYED_REQUESTS;
+    }
+
     /**
      * Executes a request as the last relay of a tunnel. {@code responseConsumer} runs exactly once, after this call has
-     * returned. A relay that is at its limit of concurrent requests responds with no replies.
+     * returned. A relay that is at its limit of concurrent requests responds with no replies. Queries and uploads are
+     * charged to {@code flow}.
      *
      * @throws MalformedMessageException if {@code encodedRequest} is not an output of {@link SealedRequest#encode}
      */
-    public void relay(byte[] encodedRequest, Consumer<byte[]> responseConsumer) {
+    public void relay(byte[] encodedRequest, Flow flow, Consumer<byte[]> responseConsumer) {
         FanOutPlan plan = FanOutPlan.decode(encodedRequest).limitAttachments(MAX_RELAYED_ATTACHMENTS);
         boolean admitted = relayedRequestCount < MAX_RELAYED_REQUESTS;
         relayedRequestCount++;
@@ -69,6 +98,7 @@ public final class Exchange {
                 index -> admitted
                         ? floodfillResolver.apply(plan.targets().get(index).position())
                         : null,
+                flow,
                 result -> {
                     relayedRequestCount--;
                     responseConsumer.accept(result.encode());
@@ -83,6 +113,7 @@ public final class Exchange {
             case PULL -> server.handlePull(source, FragmentRequest.decode(datagram));
             case UPLOAD -> server.handleUpload(source, BlobFragment.decode(datagram));
             case REPLY -> dispatcher.handleReply(source, ReplyDatagram.decode(datagram));
+            case BUSY -> dispatcher.handleBusy(source, BusyDatagram.decode(datagram));
             case ATTACHMENT -> dispatcher.handleAttachment(source, BlobFragment.decode(datagram));
             case UPLOAD_REQUEST -> dispatcher.handleUploadRequest(source, FragmentRequest.decode(datagram));
             default -> throw new IllegalArgumentException("type " + type + " does not belong to an exchange");
@@ -96,6 +127,7 @@ public final class Exchange {
                 dispatcher,
                 sealedRequest.getPlan(),
                 index -> request.targets().get(index).floodfill().endpoint(),
+                null,
                 result -> callback.accept(sealedRequest.openResult(result)));
         fanOut.start();
         return fanOut;

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -24,6 +25,7 @@ final class FanOut implements Cancellable {
     private final Environment environment;
     private final FanOutDispatcher dispatcher;
     private final FanOutPlan plan;
+    private final @Nullable Flow relayFlow;
     private final Consumer<FanOutResult> callback;
     private final @Nullable Endpoint[] endpoints;
     private final @Nullable SentQuery[] queries;
@@ -37,16 +39,21 @@ final class FanOut implements Cancellable {
     private long timerAtMillis = FanOutTiming.NEVER;
     private boolean finished;
 
-    /** {@code endpointResolver} maps a target's index to its endpoint, or to null if it must not be queried. */
+    /**
+     * {@code endpointResolver} maps a target's index to its endpoint, or to null if it must not be queried.
+     * {@code relayFlow} is the tunnel that pays for all that is sent, or null for the router's own request.
+     */
     FanOut(
             Environment environment,
             FanOutDispatcher dispatcher,
             FanOutPlan plan,
             IntFunction<@Nullable Endpoint> endpointResolver,
+            @Nullable Flow relayFlow,
             Consumer<FanOutResult> callback) {
         this.environment = environment;
         this.dispatcher = dispatcher;
         this.plan = plan;
+        this.relayFlow = relayFlow;
         this.callback = callback;
         int targetCount = plan.targets().size();
         endpoints = new Endpoint[targetCount];
@@ -63,7 +70,7 @@ final class FanOut implements Cancellable {
         attachments = new AttachmentFetcher(environment.transport(), plan.attachmentLimit(), timing);
         uploads = plan.upload() == null
                 ? null
-                : new UploadSender(environment.transport(), plan.upload(), plan.uploadToAll(), targetCount);
+                : new UploadSender(environment.transport(), relayFlow, plan.upload(), plan.uploadToAll(), targetCount);
         timeoutAtMillis = nowMillis + plan.timeoutMillis();
     }
 
@@ -112,6 +119,16 @@ final class FanOut implements Cancellable {
             dispatcher.getDelayEstimator().addSample(environment.clock().getMonotonicMillis() - query.sentAtMillis());
         }
         advanceState();
+    }
+
+    /** A relay leaves the retry to the origin. A direct request, such as a probe, keeps retransmitting instead. */
+    void handleBusy(SentQuery query) {
+        if (relayFlow != null && schedule.recordReply(query.getTargetBit(), true)) {
+            if (uploads != null) {
+                uploads.removeRequest(query.targetIndex());
+            }
+            advanceState();
+        }
     }
 
     void handleAttachment(SentQuery query, BlobFragment fragment) {
@@ -165,7 +182,12 @@ final class FanOut implements Cancellable {
     private void sendQuery(int targetIndex, long nowMillis) {
         SentQuery previousQuery = queries[targetIndex];
         if (previousQuery != null) {
-            dispatcher.retransmitQuery(previousQuery);
+            // The query to an overloaded target was probably shed and not lost. But uploads are repaired by
+            // retransmission.
+            if (relayFlow == null || uploads != null || findRetryAfterMillis(previousQuery) == null) {
+                chargeQuery(previousQuery);
+                dispatcher.retransmitQuery(previousQuery);
+            }
             return;
         }
         QueryDatagram datagram = new QueryDatagram(
@@ -175,7 +197,38 @@ final class FanOut implements Cancellable {
         SentQuery query =
                 new SentQuery(this, targetIndex, Objects.requireNonNull(endpoints[targetIndex]), datagram, nowMillis);
         queries[targetIndex] = query;
+        chargeQuery(query);
         dispatcher.sendQuery(query);
+    }
+
+    private void chargeQuery(SentQuery query) {
+        if (relayFlow != null) {
+            relayFlow.chargeDatagram(query.datagram().getLength());
+        }
+    }
+
+    private @Nullable Integer findRetryAfterMillis(SentQuery query) {
+        return dispatcher
+                .getBusyTargets()
+                .findRetryAfterMillis(query.endpoint(), environment.clock().getMonotonicMillis());
+    }
+
+    /** Returns the queried targets without a reply that are known to be overloaded. */
+    private List<FanOutResult.Refusal> findRefusals() {
+        int replyMask = 0;
+        for (FanOutResult.SealedReply reply : replies) {
+            replyMask |= 1 << reply.targetIndex();
+        }
+        List<FanOutResult.Refusal> refusals = new ArrayList<>();
+        for (SentQuery query : queries) {
+            if (query != null && (replyMask & query.getTargetBit()) == 0) {
+                Integer retryAfterMillis = findRetryAfterMillis(query);
+                if (retryAfterMillis != null) {
+                    refusals.add(new FanOutResult.Refusal(query.targetIndex(), retryAfterMillis));
+                }
+            }
+        }
+        return refusals;
     }
 
     private void deliverResult(boolean timedOut) {
@@ -185,6 +238,8 @@ final class FanOut implements Cancellable {
                 reply.nonce(),
                 reply.ciphertext(),
                 attachments.findAttachment(reply.targetIndex())));
-        callback.accept(new FanOutResult(replies, timedOut));
+        // Targets that waited for an upload that this relay withheld were not silent.
+        boolean throttled = uploads != null && uploads.wasThrottled();
+        callback.accept(new FanOutResult(replies, findRefusals(), timedOut && !throttled));
     }
 }

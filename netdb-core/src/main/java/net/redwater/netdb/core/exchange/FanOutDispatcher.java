@@ -12,6 +12,7 @@ final class FanOutDispatcher {
     private final Environment environment;
     private final Map<Integer, SentQuery> queriesById = new HashMap<>();
     private final ReplyDelayEstimator delayEstimator = new ReplyDelayEstimator();
+    private final BusyTargets busyTargets = new BusyTargets();
     private final Counter sentQueries;
     private final Counter retransmittedQueries;
 
@@ -24,6 +25,10 @@ final class FanOutDispatcher {
 
     ReplyDelayEstimator getDelayEstimator() {
         return delayEstimator;
+    }
+
+    BusyTargets getBusyTargets() {
+        return busyTargets;
     }
 
     int generateQueryId() {
@@ -54,6 +59,15 @@ final class FanOutDispatcher {
         SentQuery query = findQuery(source, reply.queryId());
         if (query != null) {
             query.fanOut().handleReply(query, reply);
+        }
+    }
+
+    void handleBusy(Endpoint source, BusyDatagram busy) {
+        SentQuery query = findQuery(source, busy.queryId());
+        if (query != null) {
+            busyTargets.addTarget(
+                    source, busy.retryAfterMillis(), environment.clock().getMonotonicMillis());
+            query.fanOut().handleBusy(query);
         }
     }
 

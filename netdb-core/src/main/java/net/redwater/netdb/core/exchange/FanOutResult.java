@@ -8,26 +8,35 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** The replies that a fan-out collected, in order of arrival. Only the origin can tell whether they are authentic. */
-record FanOutResult(List<SealedReply> replies, boolean timedOut) {
+record FanOutResult(List<SealedReply> replies, List<Refusal> refusals, boolean timedOut) {
+    private static final int REFUSAL_FLAG = 0x40;
+    private static final int REFUSAL_BYTES = 2;
     private static final int HAS_ATTACHMENT_FLAG = 0x20;
     private static final int TARGET_INDEX_MASK = 0x1f;
     private static final int MAX_REPLY_HEADER_BYTES = 1 + Long.BYTES + 2 * Varints.MAX_BYTES;
 
     record SealedReply(int targetIndex, long nonce, byte[] ciphertext, byte @Nullable [] attachment) {}
 
+    record Refusal(int targetIndex, int retryAfterMillis) {}
+
     static FanOutResult decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         boolean timedOut = reader.readBoolean();
         List<SealedReply> replies = new ArrayList<>();
+        List<Refusal> refusals = new ArrayList<>();
         int seenMask = 0;
         while (reader.getRemaining() > 0) {
-            int header = reader.readBoundedU8("reply header", HAS_ATTACHMENT_FLAG | TARGET_INDEX_MASK);
+            int header = reader.readBoundedU8("reply header", REFUSAL_FLAG | TARGET_INDEX_MASK);
             int targetIndex = header & TARGET_INDEX_MASK;
             // A repeated reply would count twice toward a quorum.
             if ((seenMask & (1 << targetIndex)) != 0) {
                 throw new MalformedMessageException("target index " + targetIndex + " is repeated");
             }
             seenMask |= 1 << targetIndex;
+            if ((header & REFUSAL_FLAG) != 0) {
+                refusals.add(new Refusal(targetIndex, BusyDatagram.readRetryAfter(reader)));
+                continue;
+            }
             replies.add(new SealedReply(
                     targetIndex,
                     reader.readLong(),
@@ -36,12 +45,12 @@ record FanOutResult(List<SealedReply> replies, boolean timedOut) {
                             ? null
                             : Varints.readCiphertext(reader, Request.MAX_BLOB_BYTES)));
         }
-        return new FanOutResult(replies, timedOut);
+        return new FanOutResult(replies, refusals, timedOut);
     }
 
     /** Encodes at most {@link SealedRequest#MAX_RESPONSE_BYTES}, omitting attachments first and then replies. */
     byte[] encode() {
-        int freeBytes = SealedRequest.MAX_RESPONSE_BYTES - 1;
+        int freeBytes = SealedRequest.MAX_RESPONSE_BYTES - 1 - REFUSAL_BYTES * refusals.size();
         int replyCount = 0;
         for (SealedReply reply : replies) {
             int replyBytes = MAX_REPLY_HEADER_BYTES + reply.ciphertext().length;
@@ -63,6 +72,10 @@ record FanOutResult(List<SealedReply> replies, boolean timedOut) {
                 Varints.writeCiphertext(writer, attachment);
                 freeBytes -= attachment.length;
             }
+        }
+        for (Refusal refusal : refusals) {
+            BusyDatagram.writeRetryAfter(
+                    writer.writeU8(REFUSAL_FLAG | refusal.targetIndex()), refusal.retryAfterMillis());
         }
         return writer.toByteArray();
     }

@@ -13,12 +13,18 @@ public interface IncomingRequest {
     byte[] getPayload();
 
     /**
+     * Asks the bandwidth share of the request's type, which is divided fairly per {@code key} and per source. If this
+     * returns false, the query has been refused with BUSY. A reply without this call is admitted by its source alone.
+     */
+    boolean requestAdmission(long key);
+
+    /**
      * Answers the query. {@code payload} must keep the reply within 3 times the query's size (R13), which 100 bytes
      * always do; anything larger belongs in {@code attachment}.
      */
     void reply(byte[] payload, byte @Nullable [] attachment);
 
-    /** Answers with a reply that does not count toward the request's completion rules. */
+    /** Answers with a reply that does not count toward the completion rules. Under overload it may be omitted. */
     void refuse(byte[] payload);
 
     /** Asks for the request's upload. {@code callback} runs at most once, and never after the query is answered. */

@@ -17,7 +17,7 @@ record QueryDatagram(int queryId, byte[] ephemeralKey, byte[] ciphertext) {
     }
 
     byte[] encode() {
-        return new ByteWriter(HEADER_BYTES + ciphertext.length)
+        return new ByteWriter(getLength())
                 .writeU8(DatagramType.QUERY.getCode())
                 .writeU32(Integer.toUnsignedLong(queryId))
                 .writeBytes(ephemeralKey)
@@ -28,7 +28,15 @@ record QueryDatagram(int queryId, byte[] ephemeralKey, byte[] ciphertext) {
     /** Returns the payload size at which an UPLOAD_REQUEST and the REPLY together reach the bound of R13. */
     int getMaxReplyPayloadBytes() {
         int overheadBytes = FragmentRequest.BYTES + ReplyDatagram.HEADER_BYTES + CryptoSuite.TAG_BYTES;
-        return Math.min(
-                Request.MAX_PAYLOAD_BYTES, MAX_AMPLIFICATION * (HEADER_BYTES + ciphertext.length) - overheadBytes);
+        return Math.min(Request.MAX_PAYLOAD_BYTES, MAX_AMPLIFICATION * getLength() - overheadBytes);
+    }
+
+    /** Returns a number from 0 to 1 that is random for each request and the same for all of its targets. */
+    double getRank() {
+        return Byte.toUnsignedInt(ephemeralKey[0]) / 256.0;
+    }
+
+    int getLength() {
+        return HEADER_BYTES + ciphertext.length;
     }
 }

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.NoiseN;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -12,15 +13,15 @@ import net.redwater.netdb.core.wire.RequestType;
 
 /** The responder's side of exchanges: decrypts queries and passes them to the handler of their type. */
 final class QueryServer {
-    private final Environment environment;
+    private final ServerContext context;
     private final AgreementKeyPair staticKeyPair;
     private final NoiseN noise;
     private final Map<RequestType, RequestHandler> handlers = new EnumMap<>(RequestType.class);
     private final ServedQueryTable table;
     private final Counter receivedQueries;
 
-    QueryServer(Environment environment, byte[] prologue, AgreementKeyPair staticKeyPair) {
-        this.environment = environment;
+    QueryServer(Environment environment, LoadControl loadControl, byte[] prologue, AgreementKeyPair staticKeyPair) {
+        context = new ServerContext(environment, loadControl, new RefusalSender(environment, loadControl));
         this.staticKeyPair = staticKeyPair;
         noise = new NoiseN(environment.crypto(), prologue, staticKeyPair.getPublicKey());
         table = new ServedQueryTable(environment.clock());
@@ -33,6 +34,12 @@ final class QueryServer {
     }
 
     void handleQuery(Endpoint source, QueryDatagram datagram) {
+        if (!context.loadControl().submitHandshake(source, () -> serveQuery(source, datagram))) {
+            context.refusals().refuseUndecrypted(source, datagram.queryId());
+        }
+    }
+
+    private void serveQuery(Endpoint source, QueryDatagram datagram) {
         ServedQueryTable.Key key = new ServedQueryTable.Key(source, datagram.queryId());
         ServedQuery knownQuery = table.findQuery(key);
         if (knownQuery != null) {
@@ -43,13 +50,16 @@ final class QueryServer {
         if (handshake == null) {
             throw new MalformedMessageException("query is not encrypted to this router and network");
         }
-        ServedQuery query = new ServedQuery(
-                environment, source, datagram, handshake, byteCount -> table.chargeMemory(key, byteCount));
+        ServedQuery query =
+                new ServedQuery(context, source, datagram, handshake, byteCount -> table.chargeMemory(key, byteCount));
         receivedQueries.increment();
-        RequestHandler handler = handlers.get(RequestType.of(query.getPayload()));
+        RequestHandler handler = handlers.get(query.getType());
         if (handler != null) {
             table.addQuery(key, query);
             handler.handleRequest(query);
+            if (query.isShed()) {
+                table.removeQuery(key);
+            }
         }
     }
 

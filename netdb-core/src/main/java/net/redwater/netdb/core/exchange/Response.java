@@ -7,10 +7,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The authentic replies to a {@link Request}, at most one per target.
  *
+ * @param refusals the targets that the fan-out reports as overloaded; they neither answered nor were silent
  * @param timedOut whether the fan-out gave up on missing replies with its rules unmet, having asked every target that
  *     it knows, spares included; only then does a missing reply suggest that its target is silent
+ * @param relayBusy whether the tunnel had no bandwidth for the request, so that it says nothing about any target
  */
-public record Response(List<Reply> replies, boolean timedOut) {
+public record Response(List<Reply> replies, List<Refusal> refusals, boolean timedOut, boolean relayBusy) {
+    public static final Response RELAY_BUSY = new Response(List.of(), List.of(), false, true);
+
+    /** Creates a response in which nothing was overloaded. */
+    public Response(List<Reply> replies, boolean timedOut) {
+        this(replies, List.of(), timedOut, false);
+    }
+
     /** A decrypted reply. {@code attachment} is null if none was offered or fetched, or if it was not authentic. */
     public record Reply(Contact floodfill, byte[] payload, byte @Nullable [] attachment) {}
+
+    /** A refusal that is not authenticated: the last relay may have made it up. */
+    public record Refusal(Contact floodfill, int retryAfterMillis) {}
 }

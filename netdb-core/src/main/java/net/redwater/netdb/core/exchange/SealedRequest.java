@@ -5,6 +5,7 @@ import java.util.List;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.NoiseN;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -84,15 +85,23 @@ public final class SealedRequest {
                 replies.add(reply);
             }
         }
-        return new Response(replies, result.timedOut());
+        List<Response.Refusal> refusals = new ArrayList<>(result.refusals().size());
+        for (FanOutResult.Refusal refusal : result.refusals()) {
+            refusals.add(new Response.Refusal(getFloodfill(refusal.targetIndex()), refusal.retryAfterMillis()));
+        }
+        return new Response(replies, refusals, result.timedOut(), false);
     }
 
-    private Response.@Nullable Reply openReply(FanOutResult.SealedReply reply) {
-        int index = reply.targetIndex();
+    private Contact getFloodfill(int index) {
         if (index >= targets.size()) {
             throw new MalformedMessageException("target index is " + index + ", expected less than " + targets.size());
         }
-        ReplyCipher cipher = replyCiphers[index];
+        return targets.get(index).floodfill();
+    }
+
+    private Response.@Nullable Reply openReply(FanOutResult.SealedReply reply) {
+        Contact floodfill = getFloodfill(reply.targetIndex());
+        ReplyCipher cipher = replyCiphers[reply.targetIndex()];
         if (cipher == null) {
             return null;
         }
@@ -102,7 +111,7 @@ public final class SealedRequest {
         }
         byte[] attachment = reply.attachment();
         return new Response.Reply(
-                targets.get(index).floodfill(),
+                floodfill,
                 payload,
                 attachment == null ? null : cipher.openAttachment(crypto, reply.nonce(), attachment));
     }

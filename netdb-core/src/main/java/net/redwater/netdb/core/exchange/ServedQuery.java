@@ -2,17 +2,24 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.NoiseN;
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
 /** The responder's state for one query: enough to repeat its reply, serve its attachment and receive its upload. */
 final class ServedQuery implements IncomingRequest {
+    private final ServerContext context;
     private final Environment environment;
     private final Endpoint source;
     private final int queryId;
+    private final double rank;
+    private final RequestType type;
     private final int maxReplyPayloadBytes;
     private final QueryPlaintext plaintext;
     private final ReplyCipher cipher;
@@ -21,8 +28,11 @@ final class ServedQuery implements IncomingRequest {
     /** The reply's nonce. Only a receiver at {@code source} learns it, so it is also the address token (R13). */
     private final long token;
 
+    private @Nullable Flow flow;
+    private boolean shed;
     private byte @Nullable [] replyDatagram;
     private byte @Nullable [] attachment;
+    private boolean refused;
     private int pullCount;
     private @Nullable PendingUpload pendingUpload;
 
@@ -30,19 +40,31 @@ final class ServedQuery implements IncomingRequest {
 
     /** {@code memoryAccount} receives the size in bytes of each further array that this query retains. */
     ServedQuery(
-            Environment environment,
+            ServerContext context,
             Endpoint source,
             QueryDatagram query,
             NoiseN.Result handshake,
             IntConsumer memoryAccount) {
-        this.environment = environment;
+        this.context = context;
+        environment = context.environment();
         this.source = source;
         this.memoryAccount = memoryAccount;
         queryId = query.queryId();
+        rank = query.getRank();
         maxReplyPayloadBytes = query.getMaxReplyPayloadBytes();
         plaintext = QueryPlaintext.decode(handshake.output());
+        type = RequestType.of(plaintext.payload());
         cipher = ReplyCipher.of(handshake);
         token = environment.random().nextLong();
+    }
+
+    RequestType getType() {
+        return type;
+    }
+
+    /** Returns whether the query was refused with a BUSY datagram, so that nothing about it needs to be remembered. */
+    boolean isShed() {
+        return shed;
     }
 
     @Override
@@ -53,6 +75,14 @@ final class ServedQuery implements IncomingRequest {
     @Override
     public byte[] getPayload() {
         return plaintext.payload();
+    }
+
+    @Override
+    public boolean requestAdmission(long key) {
+        LoadControl loadControl = context.loadControl();
+        flow = loadControl.createFlow(loadControl.classifyReply(type, source, false), key, source);
+        shed = !admitOrRefuse(flow);
+        return !shed;
     }
 
     @Override
@@ -70,7 +100,7 @@ final class ServedQuery implements IncomingRequest {
         UploadCipher uploadCipher = plaintext.uploadCipher();
         if (uploadCipher != null && replyDatagram == null && pendingUpload == null) {
             pendingUpload = new PendingUpload(uploadCipher, new BlobAssembler(), callback);
-            sendLatestDatagram();
+            sendLatestDatagram(flow != null);
         }
     }
 
@@ -78,13 +108,14 @@ final class ServedQuery implements IncomingRequest {
     void handleRetransmission(QueryDatagram query) {
         // A shorter datagram must not trigger the reply to a longer one (R13).
         if (query.getMaxReplyPayloadBytes() == maxReplyPayloadBytes) {
-            sendLatestDatagram();
+            sendLatestDatagram(false);
         }
     }
 
     void handlePull(FragmentRequest pull) {
         if (attachment != null && pull.token() == token && pullCount < FragmentRequest.MAX_COUNT_PER_BLOB) {
             pullCount++;
+            getFlow().recordPull();
             // Sealed on demand, because most offers are never pulled. Repeating it yields the same ciphertext.
             byte[] ciphertext = cipher.sealAttachment(environment.crypto(), token, attachment);
             pull.sendFragments(environment.transport(), source, DatagramType.ATTACHMENT, ciphertext);
@@ -112,25 +143,52 @@ final class ServedQuery implements IncomingRequest {
         int attachmentLength = offeredAttachment == null ? 0 : offeredAttachment.length;
         Request.requireInRange("reply payload length", payload.length, 0, maxReplyPayloadBytes);
         Request.requireInRange("attachment length", attachmentLength, 0, Request.MAX_BLOB_BYTES);
-        if (replyDatagram != null) {
+        if (replyDatagram != null || shed) {
             // A second answer would reuse the nonce.
             return;
         }
         byte[] ciphertext = cipher.sealReply(environment.crypto(), token, payload);
         replyDatagram = new ReplyDatagram(queryId, refused, offeredAttachment != null, token, ciphertext).encode();
         attachment = offeredAttachment;
+        this.refused = refused;
         pendingUpload = null;
         memoryAccount.accept(replyDatagram.length + attachmentLength);
-        sendLatestDatagram();
+        sendLatestDatagram(flow != null);
     }
 
-    private void sendLatestDatagram() {
-        if (replyDatagram != null) {
-            environment.transport().send(source, replyDatagram);
-        } else if (pendingUpload != null) {
-            FragmentRequest request = new FragmentRequest(
-                    queryId, token, pendingUpload.assembler().getMissingMask());
-            environment.transport().send(source, request.encode(DatagramType.UPLOAD_REQUEST));
+    /** A datagram that is not admitted stays ready, so that a retransmission of the query can still get it. */
+    private void sendLatestDatagram(boolean admitted) {
+        byte[] datagram = pendingUpload == null
+                ? replyDatagram
+                : new FragmentRequest(queryId, token, pendingUpload.assembler().getMissingMask())
+                        .encode(DatagramType.UPLOAD_REQUEST);
+        if (datagram == null) {
+            return;
         }
+        if (refused) {
+            context.refusals().sendRefusal(source, datagram);
+        } else if (admitted || admitOrRefuse(getFlow())) {
+            getFlow().chargeDatagram(datagram.length);
+            if (attachment != null) {
+                getFlow().chargeOffer(attachment.length + CryptoSuite.TAG_BYTES);
+            }
+            environment.transport().send(source, datagram);
+        }
+    }
+
+    private boolean admitOrRefuse(Flow account) {
+        boolean admitted = account.admitRequest(rank);
+        if (!admitted) {
+            context.refusals().sendBusy(source, queryId);
+        }
+        return admitted;
+    }
+
+    private Flow getFlow() {
+        if (flow == null) {
+            LoadControl loadControl = context.loadControl();
+            flow = loadControl.createFlow(loadControl.classifyReply(type, source, attachment != null), source);
+        }
+        return flow;
     }
 }

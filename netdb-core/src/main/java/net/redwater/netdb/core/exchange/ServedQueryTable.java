@@ -64,6 +64,13 @@ final class ServedQueryTable {
         chargeMemory(key, ENTRY_OVERHEAD_BYTES + query.getPayload().length);
     }
 
+    void removeQuery(Key key) {
+        TableEntry entry = entries.remove(key);
+        if (entry != null) {
+            byteCount -= entry.byteCount;
+        }
+    }
+
     void chargeMemory(Key key, int addedBytes) {
         TableEntry entry = entries.get(key);
         if (entry != null) {

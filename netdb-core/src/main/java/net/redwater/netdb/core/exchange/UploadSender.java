@@ -3,8 +3,10 @@ package net.redwater.netdb.core.exchange;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.DatagramType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the upload of one fan-out to the targets that ask for it. Normally one copy is enough, because its receiver
@@ -15,18 +17,23 @@ final class UploadSender {
     /** The time that one flood takes on links with a round trip of 200 ms. */
     private static final long ROUND_INTERVAL_MILLIS = 500;
 
+    private static final long THROTTLE_DELAY_MILLIS = 100;
+
     private final Transport transport;
+    private final @Nullable Flow relayFlow;
     private final byte[] upload;
     private final boolean uploadToAll;
     private final Map<Integer, WaitingTarget> waitingByIndex = new LinkedHashMap<>();
     private final int[] copyCountByIndex;
     private int copyCount;
+    private boolean throttled;
     private long nextRoundAtMillis = Long.MIN_VALUE;
 
     private record WaitingTarget(SentQuery query, FragmentRequest request) {}
 
-    UploadSender(Transport transport, byte[] upload, boolean uploadToAll, int targetCount) {
+    UploadSender(Transport transport, @Nullable Flow relayFlow, byte[] upload, boolean uploadToAll, int targetCount) {
         this.transport = transport;
+        this.relayFlow = relayFlow;
         this.upload = upload;
         this.uploadToAll = uploadToAll;
         copyCountByIndex = new int[targetCount];
@@ -49,6 +56,14 @@ final class UploadSender {
         Iterator<WaitingTarget> targets = waitingByIndex.values().iterator();
         int roundSize = uploadToAll ? Request.MAX_TARGETS : Math.max(1, copyCount);
         for (int count = 0; count < roundSize && targets.hasNext(); count++) {
+            if (relayFlow != null) {
+                if (relayFlow.isExhausted()) {
+                    throttled = true;
+                    nextRoundAtMillis = nowMillis + THROTTLE_DELAY_MILLIS;
+                    return;
+                }
+                relayFlow.chargeUploads(upload.length, 1);
+            }
             WaitingTarget target = targets.next();
             targets.remove();
             copyCount++;
@@ -60,5 +75,10 @@ final class UploadSender {
 
     long getNextDeadlineMillis() {
         return waitingByIndex.isEmpty() ? FanOutTiming.NEVER : nextRoundAtMillis;
+    }
+
+    /** Returns whether a copy was postponed because the tunnel had used up its share. */
+    boolean wasThrottled() {
+        return throttled;
     }
 }

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -62,7 +63,8 @@ final class CatchUp {
         Readiness readiness = Readiness.READY;
         if (range.contains(routingKey) && !trustedRange.contains(routingKey)) {
             for (FloodfillTable table : sourceTables) {
-                readiness = readiness.limitTo(evaluateGroups(table.getReplicas(routingKey), holdsRecord, isolated));
+                readiness = readiness.limitTo(
+                        evaluateGroups(routingKey, table.getReplicas(routingKey), holdsRecord, isolated));
             }
         }
         return readiness;
@@ -82,8 +84,8 @@ final class CatchUp {
     boolean isComplete() {
         int spareCount = sourceTables.stream().allMatch(table -> table.size() >= ReplicaGroups.GROUP_SIZE) ? 1 : 0;
         return isFirstRoundFinished()
-                && peers.keySet().stream()
-                                .filter(contact -> !isReconciled(contact))
+                && peers.values().stream()
+                                .filter(peer -> peer.outcome != Reconciler.Outcome.COMPLETE)
                                 .count()
                         <= spareCount;
     }
@@ -97,7 +99,8 @@ final class CatchUp {
         peers.clear();
     }
 
-    private Readiness evaluateGroups(ReplicaGroups groups, boolean holdsRecord, boolean isolated) {
+    private Readiness evaluateGroups(
+            RoutingKey routingKey, ReplicaGroups groups, boolean holdsRecord, boolean isolated) {
         int answerCount = 1;
         boolean restAreSilent = true;
         for (Contact member : groups.getMembers()) {
@@ -108,17 +111,18 @@ final class CatchUp {
             if (peer.outcome == null && !isOverdue()) {
                 return Readiness.NOT_READY;
             }
-            if (peer.outcome == Reconciler.Outcome.COMPLETE) {
+            if (peer.isReconciled(routingKey)) {
                 answerCount++;
             } else {
                 restAreSilent &= peer.outcome == Reconciler.Outcome.FAILED && peer.failureCount >= SILENT_FAILURE_COUNT;
             }
         }
-        if (Quorum.areMet(groups.getReadQuorums(), this::isReconciled)) {
+        Predicate<Contact> isReconciled = contact -> isReconciled(contact, routingKey);
+        if (Quorum.areMet(groups.getReadQuorums(), isReconciled)) {
             return Readiness.READY;
         }
-        boolean hasGroupQuorum = ReplicaGroups.getReadQuorum(groups.closest()).isMet(this::isReconciled)
-                || ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::isReconciled);
+        boolean hasGroupQuorum = ReplicaGroups.getReadQuorum(groups.closest()).isMet(isReconciled)
+                || ReplicaGroups.getReadQuorum(groups.senior()).isMet(isReconciled);
         // If the former replicas are gone for good, a record that was saved here since then must still be served.
         boolean usable = restAreSilent
                 ? hasGroupQuorum || holdsRecord || answerCount >= ReplicaGroups.MIN_REPLICA_COUNT
@@ -126,9 +130,9 @@ final class CatchUp {
         return usable && !isolated ? Readiness.PROVISIONAL : Readiness.NOT_READY;
     }
 
-    private boolean isReconciled(Contact contact) {
+    private boolean isReconciled(Contact contact, RoutingKey routingKey) {
         Peer peer = peers.get(contact);
-        return peer != null && peer.outcome == Reconciler.Outcome.COMPLETE;
+        return peer != null && peer.isReconciled(routingKey);
     }
 
     private boolean isOverdue() {
@@ -142,14 +146,31 @@ final class CatchUp {
         int failureCount;
         Cancellable timer = Cancellable.NONE;
 
+        /** What the latest partial session left out. For every other key it was as good as a complete one. */
+        @Nullable
+        RoutingKeyFilter skippedKeys;
+
         Peer(Contact contact) {
             this.contact = contact;
         }
 
+        boolean isReconciled(RoutingKey routingKey) {
+            return outcome == Reconciler.Outcome.COMPLETE
+                    || (skippedKeys != null && !skippedKeys.mayContain(routingKey));
+        }
+
         void scheduleSession(long delayMillis) {
-            timer = environment
-                    .scheduler()
-                    .schedule(delayMillis, () -> reconciler.reconcileRange(contact, range, this::handleOutcome));
+            timer = environment.scheduler().schedule(delayMillis, this::startSession);
+        }
+
+        private void startSession() {
+            RoutingKeyFilter sessionSkippedKeys = new RoutingKeyFilter(environment.random());
+            reconciler.reconcileRange(contact, range, sessionSkippedKeys::addKey, sessionOutcome -> {
+                if (sessionOutcome == Reconciler.Outcome.PARTIAL) {
+                    skippedKeys = sessionSkippedKeys;
+                }
+                handleOutcome(sessionOutcome);
+            });
         }
 
         private void handleOutcome(Reconciler.Outcome sessionOutcome) {

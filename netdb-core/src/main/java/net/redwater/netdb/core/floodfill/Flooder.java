@@ -7,9 +7,9 @@ import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.wire.RequestType;
 
@@ -36,21 +36,24 @@ final class Flooder {
         this.store = store;
     }
 
-    void floodRecord(RoutingKey routingKey, SignedRecord record) {
+    /** Floods {@code record} with the proof of work of {@code query}, at the expense of the store's {@code flow}. */
+    void floodRecord(StoreQuery query, SignedRecord record, Flow flow) {
         if (activeFloodCount < MAX_ACTIVE_FLOOD_COUNT) {
             activeFloodCount++;
-            sendAttempt(routingKey, record, placement.getWritePeers(routingKey), 0);
+            List<Contact> peers = placement.getWritePeers(query.routingKey());
+            flow.chargeUploads(record.getBytes().length, peers.size());
+            sendAttempt(new StoreQuery(query.routingKey(), record.getStamp(), query.workNonce()), record, peers, 0);
         }
     }
 
-    private void sendAttempt(RoutingKey routingKey, SignedRecord record, List<Contact> peers, int attemptIndex) {
+    private void sendAttempt(StoreQuery query, SignedRecord record, List<Contact> peers, int attemptIndex) {
         if (peers.isEmpty()
                 || attemptIndex == MAX_ATTEMPT_COUNT
-                || store.getStamp(routingKey).isNewerThan(record.getStamp())) {
+                || store.getStamp(query.routingKey()).isNewerThan(record.getStamp())) {
             activeFloodCount--;
             return;
         }
-        byte[] payload = new StoreQuery(routingKey, record.getStamp()).encode(RequestType.FLOOD);
+        byte[] payload = query.encode(RequestType.FLOOD);
         List<Request.Target> targets = peers.stream()
                 .map(peer -> new Request.Target(peer, payload, false))
                 .toList();
@@ -62,8 +65,7 @@ final class Flooder {
                     remainingPeers.remove(reply.floodfill());
                 }
             }
-            scheduler.schedule(
-                    RETRY_DELAY_MILLIS, () -> sendAttempt(routingKey, record, remainingPeers, attemptIndex + 1));
+            scheduler.schedule(RETRY_DELAY_MILLIS, () -> sendAttempt(query, record, remainingPeers, attemptIndex + 1));
         });
     }
 }

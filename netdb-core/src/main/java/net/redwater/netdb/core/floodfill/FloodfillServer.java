@@ -8,6 +8,7 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
@@ -28,6 +29,7 @@ public final class FloodfillServer implements RequestHandler {
     private final RecordKey routerKey;
     private final MembershipView membership;
     private final Channel directChannel;
+    private final LoadControl loadControl;
     private final int maxRecordCount;
     private @Nullable Replica replica;
 
@@ -37,12 +39,14 @@ public final class FloodfillServer implements RequestHandler {
             RecordKey routerKey,
             MembershipView membership,
             Channel directChannel,
+            LoadControl loadControl,
             int maxRecordCount) {
         this.environment = environment;
         this.network = network;
         this.routerKey = routerKey;
         this.membership = membership;
         this.directChannel = directChannel;
+        this.loadControl = loadControl;
         this.maxRecordCount = maxRecordCount;
     }
 
@@ -110,7 +114,7 @@ public final class FloodfillServer implements RequestHandler {
                 store,
                 readinessTracker,
                 new LookupHandler(environment.metrics(), store, readinessTracker),
-                new StoreHandler(environment, admission, placement, store, flooder),
+                new StoreHandler(environment, loadControl, admission, placement, store, flooder),
                 new ReconciliationHandler(environment.crypto(), placement, store));
     }
 

@@ -33,6 +33,9 @@ final class LookupHandler implements RequestHandler {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }
+        if (!request.requestAdmission(query.routingKey().suffix())) {
+            return;
+        }
         answerCounter.increment();
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         request.reply(

@@ -64,4 +64,8 @@ final class Placement {
                 .anyMatch(floodfill ->
                         floodfill != null && floodfill.contact().endpoint().equals(source));
     }
+
+    boolean isFloodfill(Endpoint source) {
+        return membership.hasFloodfillAt(source);
+    }
 }

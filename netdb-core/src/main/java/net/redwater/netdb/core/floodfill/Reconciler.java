@@ -2,6 +2,7 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ final class Reconciler {
     enum Outcome {
         /** This floodfill durably holds everything that the peer held when the session began. */
         COMPLETE,
+        /** As {@code COMPLETE}, except for new keys for which the record store had no room. */
+        PARTIAL,
         /** The peer was silent, or sent invalid data. */
         FAILED,
         /** The peer refused, or the local disk did. The peer may hold newer versions. */
@@ -60,7 +63,13 @@ final class Reconciler {
     }
 
     void reconcileRange(Contact peer, ReplicaRange range, Consumer<Outcome> callback) {
-        new Session(peer, range, callback).sendNextRequest();
+        reconcileRange(peer, range, routingKey -> {}, callback);
+    }
+
+    /** {@code skipListener} receives each key that makes the outcome {@code PARTIAL}. */
+    void reconcileRange(
+            Contact peer, ReplicaRange range, Consumer<RoutingKey> skipListener, Consumer<Outcome> callback) {
+        new Session(peer, range, skipListener, callback).sendNextRequest();
     }
 
     /** Alternates between listing a page and fetching that page's newer records. */
@@ -68,6 +77,7 @@ final class Reconciler {
         private final Contact peer;
         private final ReplicaRange range;
         private final ReplicaRange peerRange;
+        private final Consumer<RoutingKey> skipListener;
         private final Consumer<Outcome> callback;
         private final long deadlineMillis = environment.clock().getMonotonicMillis() + MAX_SESSION_MILLIS;
         private final List<StampedKey> listedVersions = new ArrayList<>();
@@ -75,16 +85,21 @@ final class Reconciler {
         private boolean lastPageListed;
         private int pendingWriteCount;
         private boolean writeFailed;
+        private boolean keysSkipped;
 
-        Session(Contact peer, ReplicaRange range, Consumer<Outcome> callback) {
+        Session(Contact peer, ReplicaRange range, Consumer<RoutingKey> skipListener, Consumer<Outcome> callback) {
             this.peer = peer;
             this.range = range;
+            this.skipListener = skipListener;
             this.callback = callback;
             peerRange = membership.getTable().getRange(peer.getPosition());
         }
 
         void sendNextRequest() {
             listedVersions.removeIf(version -> !version.stamp().isNewerThan(store.getStamp(version.routingKey())));
+            if (store.getOccupancy() >= StorePricing.MAX_RECONCILED_OCCUPANCY) {
+                skipNewKeys();
+            }
             if (writeFailed || environment.clock().getMonotonicMillis() > deadlineMillis) {
                 callback.accept(Outcome.REFUSED);
             } else if (!listedVersions.isEmpty()) {
@@ -94,7 +109,7 @@ final class Reconciler {
                         .toList();
                 sendRequest(new FetchQuery(position, routingKeys).encode(), this::handleRecords);
             } else if (lastPageListed) {
-                callback.accept(Outcome.COMPLETE);
+                callback.accept(keysSkipped ? Outcome.PARTIAL : Outcome.COMPLETE);
             } else {
                 long wallTimeMillis = environment.clock().getWallTimeMillis();
                 long salt = environment.random().nextLong();
@@ -106,6 +121,17 @@ final class Reconciler {
                 sendRequest(
                         new ReconcileQuery(position, range, peerRange, wallTimeMillis, salt, digests, cursor).encode(),
                         this::handlePage);
+            }
+        }
+
+        private void skipNewKeys() {
+            for (Iterator<StampedKey> iterator = listedVersions.iterator(); iterator.hasNext(); ) {
+                RoutingKey routingKey = iterator.next().routingKey();
+                if (store.findRecord(routingKey) == null) {
+                    iterator.remove();
+                    keysSkipped = true;
+                    skipListener.accept(routingKey);
+                }
             }
         }
 

@@ -93,6 +93,16 @@ final class RecordStore {
                 && (records.containsKey(routingKey) || records.size() + pendingWrites.size() < maxRecordCount);
     }
 
+    /** Returns the fraction of the record limit that is in use. */
+    double getOccupancy() {
+        return (double) (records.size() + pendingWrites.size()) / maxRecordCount;
+    }
+
+    /** Returns the fraction of the limit on unfinished writes that is in use. */
+    double getWriteBacklog() {
+        return (double) pendingWriteCount / MAX_PENDING_WRITE_COUNT;
+    }
+
     /** Writes a validated record. {@code callback} learns whether it, or a newer version, is durable. */
     void putRecord(RoutingKey routingKey, SignedRecord record, Storage.WriteCallback callback) {
         VersionStamp stamp = record.getStamp();

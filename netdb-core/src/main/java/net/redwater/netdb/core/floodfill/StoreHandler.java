@@ -1,97 +1,167 @@
 package net.redwater.netdb.core.floodfill;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.ProofOfWork;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.floodfill.StoreWaiters.Waiter;
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.LoadControl;
+import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
-import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.core.runtime.Metrics;
 
 /**
  * Serves stores from publishers and floods from other replicas. A query waits until its version is durable, whether the
  * record arrives as this query's upload, as another's, or by reconciliation.
  */
 final class StoreHandler implements RequestHandler {
-    private static final int MAX_WAITER_COUNT = 4096;
     private static final int RETRY_AFTER_MILLIS = 2000;
 
+    /** The fraction of the limits on waiters and on unfinished writes from which the price rises. */
+    private static final double MAX_FREE_BACKLOG = 0.5;
+
+    /** About the time in which another replica gets the upload and floods it. */
+    private static final long UPLOAD_DEFERRAL_MILLIS = 400;
+
+    /** The pressure of the store share from which this replica leaves the flood to others if it can. */
+    private static final double DEFERRAL_PRESSURE = 0.2;
+
     private final Environment environment;
+    private final LoadControl loadControl;
     private final RecordAdmission admission;
     private final Placement placement;
     private final RecordStore store;
     private final Flooder flooder;
-    private final Map<RoutingKey, List<Waiter>> waitersByKey = new HashMap<>();
+    private final StoreWaiters waiters;
+    private final StorePricing pricing;
     private final Counter busyCounter;
+    private final Counter unpaidCounter;
     private final Counter rejectedCounter;
-    private int waiterCount;
 
     StoreHandler(
             Environment environment,
+            LoadControl loadControl,
             RecordAdmission admission,
             Placement placement,
             RecordStore store,
             Flooder flooder) {
         this.environment = environment;
+        this.loadControl = loadControl;
         this.admission = admission;
         this.placement = placement;
         this.store = store;
         this.flooder = flooder;
-        busyCounter = environment.metrics().getCounter("floodfill_busy_replies", "Queries refused with BUSY.");
-        rejectedCounter = environment.metrics().getCounter("floodfill_rejected_records", "Invalid records refused.");
+        waiters = new StoreWaiters(environment.scheduler());
+        pricing = new StorePricing(environment.clock(), store);
+        Metrics metrics = environment.metrics();
+        busyCounter = metrics.getCounter("floodfill_busy_replies", "Queries refused with BUSY.");
+        unpaidCounter = metrics.getCounter("floodfill_unpaid_stores", "Stores refused for too little proof of work.");
+        rejectedCounter = metrics.getCounter("floodfill_rejected_records", "Invalid records refused.");
         store.setCommitListener(this::answerWaiters);
     }
 
     @Override
     public void handleRequest(IncomingRequest request) {
-        StoreQuery query = StoreQuery.decode(request.getPayload());
+        Waiter waiter = new Waiter(request);
+        StoreQuery query = waiter.query;
         if (answerIfDurable(query, request)) {
             return;
         }
-        boolean missing = store.isMissing(query.routingKey(), query.stamp());
-        if (!placement.isWriteReplica(query.routingKey())) {
+        if (!placement.isWriteReplica(query.routingKey())
+                || !(waiter.fromPublisher || placement.isFloodfill(request.getSource()))) {
             request.refuse(new DirectoryReply.NotReady().encode());
-        } else if (waiterCount >= MAX_WAITER_COUNT || (missing && !store.hasCapacity(query.routingKey()))) {
-            refuseAsBusy(request);
-        } else {
-            Waiter waiter = new Waiter(query, request);
-            waitersByKey
-                    .computeIfAbsent(query.routingKey(), unused -> new ArrayList<>())
-                    .add(waiter);
-            waiterCount++;
-            waiter.timer = environment.scheduler().schedule(StoreQuery.ATTEMPT_MILLIS, () -> removeWaiter(waiter));
-            if (missing) {
-                request.requestUpload(upload -> handleUpload(waiter, upload));
+        } else if (admitQuery(waiter)) {
+            boolean deferred = waiter.fromPublisher ? getStorePressure() >= DEFERRAL_PRESSURE : waiters.hasFlood(query);
+            waiters.addWaiter(waiter);
+            if (deferred) {
+                environment.scheduler().schedule(UPLOAD_DEFERRAL_MILLIS, () -> requestUploadIfMissing(waiter));
+            } else {
+                requestUploadIfMissing(waiter);
             }
+        }
+    }
+
+    /** Returns false if the query has been refused. */
+    private boolean admitQuery(Waiter waiter) {
+        StoreQuery query = waiter.query;
+        boolean missing = store.isMissing(query.routingKey(), query.stamp());
+        if (missing && !store.hasCapacity(query.routingKey())) {
+            refuseAsBusy(waiter, 0);
+            return false;
+        }
+        int priceBits = missing ? getPriceBits(waiter) : 0;
+        if (priceBits > 0 && ProofOfWork.countBits(environment.crypto(), query) < priceBits) {
+            unpaidCounter.increment();
+            refuseAsBusy(waiter, priceBits);
+            return false;
+        }
+        if (!waiters.hasCapacity(query)) {
+            refuseAsBusy(waiter, priceBits);
+            return false;
+        }
+        // The version is the unit of fairness, because anyone can name a victim's routing key.
+        boolean admitted = waiter.request.requestAdmission(query.stamp().headerHashPrefix());
+        if (isBacklogged() || (!admitted && waiter.fromPublisher)) {
+            pricing.recordOverload();
+        }
+        return admitted;
+    }
+
+    /** A flood's bandwidth was paid for at its sender, but its disk writes and its space are paid for here. */
+    private int getPriceBits(Waiter waiter) {
+        int loadPriceBits = waiter.fromPublisher || isBacklogged() ? pricing.getLoadPriceBits() : 0;
+        return Math.max(loadPriceBits, pricing.getSpacePriceBits(waiter.query.routingKey()));
+    }
+
+    private boolean isBacklogged() {
+        return Math.max(waiters.getOccupancy(), store.getWriteBacklog()) >= MAX_FREE_BACKLOG;
+    }
+
+    private double getStorePressure() {
+        return loadControl.getShare(TrafficClass.STORE).getPressure();
+    }
+
+    private void requestUploadIfMissing(Waiter waiter) {
+        if (store.isMissing(waiter.query.routingKey(), waiter.query.stamp())) {
+            waiter.request.requestUpload(upload -> handleUpload(waiter, upload));
         }
     }
 
     private void handleUpload(Waiter waiter, byte[] upload) {
         RoutingKey routingKey = waiter.query.routingKey();
-        boolean fromPublisher = RequestType.of(waiter.request.getPayload()) == RequestType.STORE;
+        VersionStamp stamp = waiter.query.stamp();
+        // Queries are cheap, so more of them may have been admitted than there is bandwidth to flood.
+        if (waiter.fromPublisher && store.isMissing(routingKey, stamp) && getStorePressure() >= 1) {
+            pricing.recordOverload();
+            if (waiters.removeWaiter(waiter)) {
+                refuseAsBusy(waiter, getPriceBits(waiter));
+            }
+            return;
+        }
         SignedRecord record;
         try {
-            record = fromPublisher
-                    ? admission.admitPublished(routingKey, waiter.query.stamp(), upload)
-                    : admission.admitReplicated(routingKey, waiter.query.stamp(), upload);
+            record = waiter.fromPublisher
+                    ? admission.admitPublished(routingKey, stamp, upload)
+                    : admission.admitReplicated(routingKey, stamp, upload);
         } catch (InvalidRecordException exception) {
             rejectedCounter.increment();
-            if (removeWaiter(waiter)) {
+            if (waiters.removeWaiter(waiter)) {
                 waiter.request.refuse(new DirectoryReply.Rejected(exception.getReason()).encode());
             }
             return;
         }
-        if (fromPublisher && store.isMissing(routingKey, record.getStamp())) {
-            flooder.floodRecord(routingKey, record);
+        if (waiter.fromPublisher && store.isMissing(routingKey, record.getStamp())) {
+            Flow flow =
+                    loadControl.createFlow(TrafficClass.STORE, stamp.headerHashPrefix(), waiter.request.getSource());
+            flooder.floodRecord(waiter.query, record, flow);
         }
         store.putRecord(routingKey, record, durable -> {
             if (!durable) {
@@ -114,51 +184,22 @@ final class StoreHandler implements RequestHandler {
     }
 
     private void answerWaiters(RoutingKey routingKey) {
-        for (Waiter waiter : copyWaiters(routingKey)) {
+        for (Waiter waiter : waiters.copyWaiters(routingKey)) {
             if (answerIfDurable(waiter.query, waiter.request)) {
-                removeWaiter(waiter);
+                waiters.removeWaiter(waiter);
             }
         }
     }
 
     private void refuseWaiters(RoutingKey routingKey) {
-        for (Waiter waiter : copyWaiters(routingKey)) {
-            removeWaiter(waiter);
-            refuseAsBusy(waiter.request);
+        for (Waiter waiter : waiters.copyWaiters(routingKey)) {
+            waiters.removeWaiter(waiter);
+            refuseAsBusy(waiter, 0);
         }
     }
 
-    private void refuseAsBusy(IncomingRequest request) {
+    private void refuseAsBusy(Waiter waiter, int priceBits) {
         busyCounter.increment();
-        request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS).encode());
-    }
-
-    private List<Waiter> copyWaiters(RoutingKey routingKey) {
-        return List.copyOf(waitersByKey.getOrDefault(routingKey, List.of()));
-    }
-
-    /** Returns false if {@code waiter} was already answered or timed out. */
-    private boolean removeWaiter(Waiter waiter) {
-        List<Waiter> waiters = waitersByKey.get(waiter.query.routingKey());
-        if (waiters == null || !waiters.remove(waiter)) {
-            return false;
-        }
-        if (waiters.isEmpty()) {
-            waitersByKey.remove(waiter.query.routingKey());
-        }
-        waiter.timer.cancel();
-        waiterCount--;
-        return true;
-    }
-
-    private static final class Waiter {
-        final StoreQuery query;
-        final IncomingRequest request;
-        Cancellable timer = Cancellable.NONE;
-
-        Waiter(StoreQuery query, IncomingRequest request) {
-            this.query = query;
-            this.request = request;
-        }
+        waiter.request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS, priceBits).encode());
     }
 }

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership;
 
 import java.util.List;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.Endpoint;
 
 /** What the directory needs to know about membership. Every method takes constant time. */
 public interface MembershipView {
@@ -16,6 +17,16 @@ public interface MembershipView {
      * the current one, and those that scheduled additions will soon bring. A write needs its quorums in each (R8).
      */
     List<FloodfillTable> getWriteTables();
+
+    /** Returns whether a floodfill has {@code endpoint} in one of the {@link #getWriteTables write tables}. */
+    default boolean hasFloodfillAt(Endpoint endpoint) {
+        for (FloodfillTable table : getWriteTables()) {
+            if (table.hasEndpoint(endpoint)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     /** Returns whether the table is complete and at most one view lag old. */
     boolean isReady();

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.node;
 
 import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -20,6 +21,6 @@ public record NodeOptions(
         long bandwidthBytesPerSecond,
         int maxRecordCount,
         MembershipCache membershipCache) {
-    public static final long UNLIMITED_BANDWIDTH = 1L << 40;
+    public static final long UNLIMITED_BANDWIDTH = LoadControl.UNLIMITED_BANDWIDTH;
     public static final int DEFAULT_MAX_RECORD_COUNT = 10_000;
 }

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.MembershipStatus;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.presence.Presence;
 import net.redwater.netdb.core.presence.PresenceSettings;
 import net.redwater.netdb.core.presence.PresenceStatus;
@@ -65,15 +66,20 @@ public final class RouterNode {
             Interceptors interceptors) {
         NetworkParameters parameters = network.parameters();
         RecentDestinations destinations = new RecentDestinations(hostEnvironment, parameters, options.reachability());
-        environment = hostEnvironment.withTransport(destinations);
+        LoadControl loadControl = new LoadControl(
+                hostEnvironment.withTransport(destinations),
+                parameters,
+                options.bandwidthBytesPerSecond(),
+                source -> getMembership().hasFloodfillAt(source));
+        environment = hostEnvironment.withTransport(loadControl.getTransport());
         this.network = network;
         this.interceptors = interceptors;
         routerKey = identity.key();
-        exchange = new Exchange(environment, parameters, identity, this::findFloodfillEndpoint);
+        exchange = new Exchange(environment, parameters, identity, this::findFloodfillEndpoint, loadControl);
         Channel directChannel = exchange.getDirectChannel();
         membership = new Membership(environment, network, identity, directChannel, options.membershipCache());
         floodfillServer = new FloodfillServer(
-                environment, network, routerKey, membership, directChannel, options.maxRecordCount());
+                environment, network, routerKey, membership, directChannel, loadControl, options.maxRecordCount());
         clientFactory = new ClientFactory(environment, network, identity, membership);
         presence = new Presence(
                 environment,

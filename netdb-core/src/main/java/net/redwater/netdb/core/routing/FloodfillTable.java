@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of established floodfills. Routers in one process may share an instance. */
@@ -16,6 +18,9 @@ public final class FloodfillTable {
     private final List<Floodfill> floodfills;
     private final PositionIndex memberIndex;
     private final PositionIndex seniorIndex;
+
+    /** Built on first use, because only floodfills need it. Threads that race build equal sets. */
+    private volatile @Nullable Set<Endpoint> endpoints;
 
     private FloodfillTable(List<Floodfill> floodfills, List<Floodfill> seniors) {
         this.floodfills = floodfills;
@@ -60,6 +65,17 @@ public final class FloodfillTable {
     public boolean contains(RecordKey routerKey) {
         Floodfill floodfill = findFloodfill(routerKey.getPosition());
         return floodfill != null && floodfill.contact().routerKey().equals(routerKey);
+    }
+
+    public boolean hasEndpoint(Endpoint endpoint) {
+        Set<Endpoint> index = endpoints;
+        if (index == null) {
+            index = floodfills.stream()
+                    .map(floodfill -> floodfill.contact().endpoint())
+                    .collect(Collectors.toSet());
+            endpoints = index;
+        }
+        return index.contains(endpoint);
     }
 
     /** Returns whether the member at {@code position} is in the oldest third, or among the 8 oldest. */

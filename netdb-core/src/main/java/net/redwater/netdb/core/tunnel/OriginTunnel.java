@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,7 +46,16 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         void handleMissedResponse(OriginTunnel tunnel);
     }
 
-    private record PendingRequest(SealedRequest sealedRequest, Consumer<Response> callback, long sentMillis) {}
+    private record PendingRequest(
+            SealedRequest sealedRequest,
+            Consumer<Response> callback,
+            long sentMillis,
+            int firstSequence,
+            int cellCount) {
+        boolean containsCell(int truncatedSequence) {
+            return ((truncatedSequence - firstSequence) & Frame.MAX_MESSAGE_ID) < cellCount;
+        }
+    }
 
     OriginTunnel(
             OriginContext context,
@@ -69,10 +79,16 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         if (closed || pendingRequests.size() == MAX_PENDING_REQUESTS) {
             return Cancellable.NONE;
         }
-        PendingRequest pending = new PendingRequest(context.exchange().seal(request), callback, context.getNowMillis());
+        if (context.exchange().getLoadControl().isSaturated()) {
+            return context.environment().scheduler().schedule(0, () -> callback.accept(Response.RELAY_BUSY));
+        }
+        SealedRequest sealedRequest = context.exchange().seal(request);
         int messageId = allocateMessageId();
+        List<Frame> frames = Frame.splitMessage(messageId, sealedRequest.encode());
+        PendingRequest pending =
+                new PendingRequest(sealedRequest, callback, context.getNowMillis(), lastSequence + 1, frames.size());
         pendingRequests.put(messageId, pending);
-        Frame.splitMessage(messageId, pending.sealedRequest().encode()).forEach(this::sendFrame);
+        frames.forEach(this::sendFrame);
         monitor.expectAnswer();
         return () -> cancelRequest(messageId, pending);
     }
@@ -90,6 +106,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     @Override
     public void handleCell(Link source, int sequence, byte[] body) {
         Frame frame = cipher.openFrame(sequence, body);
+        if (frame.type() == FrameType.REFUSAL) {
+            // This is no answer to the monitor, so a tunnel that refuses everything is probed and replaced.
+            handleRefusal(frame.messageId());
+            return;
+        }
         monitor.recordAnswer();
         if (frame.type() == FrameType.PROBE) {
             handleProbeEcho(frame);
@@ -185,6 +206,18 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             listener.handleMissedResponse(this);
         }
         pending.callback().accept(response);
+    }
+
+    private void handleRefusal(int truncatedSequence) {
+        listener.handleMissedResponse(this);
+        for (Iterator<PendingRequest> iterator = pendingRequests.values().iterator(); iterator.hasNext(); ) {
+            PendingRequest pending = iterator.next();
+            if (pending.containsCell(truncatedSequence)) {
+                iterator.remove();
+                pending.callback().accept(Response.RELAY_BUSY);
+                return;
+            }
+        }
     }
 
     private void cancelRequest(int messageId, PendingRequest pending) {

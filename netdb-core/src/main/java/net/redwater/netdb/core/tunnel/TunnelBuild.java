@@ -23,7 +23,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
     interface Listener extends OriginTunnel.Listener {
         void handleLateBuild();
 
-        /** {@code tunnel} is null if the build has timed out, in which case it was reported as late before. */
+        /** {@code tunnel} is null if the build timed out or was refused; it was then reported as late before. */
         void handleBuildEnd(TunnelBuild build, @Nullable OriginTunnel tunnel);
     }
 
@@ -91,6 +91,15 @@ final class TunnelBuild implements OutboundHandshake.Listener {
                         listener));
     }
 
+    /** Counts as a late build, so that the backoff also bounds how fast refusals can make a pool draw paths. */
+    @Override
+    public void handleRefusal() {
+        if (!late) {
+            reportLateBuild();
+        }
+        abandonBuild();
+    }
+
     @Override
     public void handleUnresponsivePeer() {
         reportFailure(FirstHop.Failure.UNRESPONSIVE);
@@ -98,14 +107,22 @@ final class TunnelBuild implements OutboundHandshake.Listener {
 
     private void handleTimeout() {
         if (late) {
-            abort();
-            listener.handleBuildEnd(this, null);
+            abandonBuild();
         } else {
-            late = true;
-            timer.setDeadline(startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS);
-            reportFailure(FirstHop.Failure.FAILED_BUILD);
-            listener.handleLateBuild();
+            reportLateBuild();
         }
+    }
+
+    private void reportLateBuild() {
+        late = true;
+        timer.setDeadline(startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS);
+        reportFailure(FirstHop.Failure.FAILED_BUILD);
+        listener.handleLateBuild();
+    }
+
+    private void abandonBuild() {
+        abort();
+        listener.handleBuildEnd(this, null);
     }
 
     private void reportFailure(FirstHop.Failure failure) {

@@ -10,13 +10,15 @@ public enum DatagramType {
     ATTACHMENT(4),
     UPLOAD_REQUEST(5),
     UPLOAD(6),
+    BUSY(7),
 
     BUILD_REQUEST(16),
     BUILD_REPLY(17),
     CELL(18),
     LINK_ACK(19),
     BUILD_ACK(20),
-    LINK_CLOSE(21);
+    LINK_CLOSE(21),
+    BUILD_REFUSAL(22);
 
     private static final @Nullable DatagramType[] BY_CODE = new DatagramType[256];
 

@@ -134,7 +134,13 @@ final class DirectoryFixture {
             channel = exchange.getDirectChannel();
             factory = new ClientFactory(host.getEnvironment(), definition, identity, this);
             server = new FloodfillServer(
-                    host.getEnvironment(), definition, identity.key(), this, channel, MAX_RECORD_COUNT);
+                    host.getEnvironment(),
+                    definition,
+                    identity.key(),
+                    this,
+                    channel,
+                    exchange.getLoadControl(),
+                    MAX_RECORD_COUNT);
             for (RequestType type : FloodfillServer.REQUEST_TYPES) {
                 exchange.register(
                         type,

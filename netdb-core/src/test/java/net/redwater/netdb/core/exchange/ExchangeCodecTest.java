@@ -21,6 +21,7 @@ class ExchangeCodecTest {
             QueryPlaintext::decode,
             QueryDatagram::decode,
             ReplyDatagram::decode,
+            BusyDatagram::decode,
             FragmentRequest::decode,
             BlobFragment::decode);
 
@@ -49,12 +50,13 @@ class ExchangeCodecTest {
     void responseRoundTrips(
             @ForAll @Size(min = 16, max = 200) byte[] ciphertext,
             @ForAll long nonce,
-            @ForAll @IntRange(max = 30) int index,
+            @ForAll @IntRange(max = 29) int index,
             @ForAll boolean timedOut) {
         FanOutResult result = new FanOutResult(
                 List.of(
                         new FanOutResult.SealedReply(index + 1, nonce, ciphertext, ciphertext),
                         new FanOutResult.SealedReply(index, ~nonce, ciphertext, null)),
+                List.of(new FanOutResult.Refusal(index + 2, 100 * index)),
                 timedOut);
         assertRoundTrip(result, result.encode(), FanOutResult::decode);
     }
@@ -73,6 +75,8 @@ class ExchangeCodecTest {
         QueryPlaintext plaintext = new QueryPlaintext(
                 ExchangeNetwork.PAYLOAD, variant == 0 ? null : new UploadCipher(Arrays.copyOf(bytes, 16)));
 
+        BusyDatagram busy = new BusyDatagram(queryId, 500 * variant);
+        assertRoundTrip(busy, busy.encode(), BusyDatagram::decode);
         assertRoundTrip(query, query.encode(), QueryDatagram::decode);
         assertRoundTrip(reply, reply.encode(), ReplyDatagram::decode);
         assertRoundTrip(pull, pull.encode(DatagramType.PULL), FragmentRequest::decode);

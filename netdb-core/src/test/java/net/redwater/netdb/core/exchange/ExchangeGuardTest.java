@@ -55,7 +55,7 @@ class ExchangeGuardTest {
         network.links.setFilter(datagram -> false);
         byte[] encodedRequest = network.origin.exchange().seal(singleRequest).encode();
         for (int count = 0; count < Exchange.MAX_RELAYED_REQUESTS; count++) {
-            network.relay.exchange().relay(encodedRequest, response -> {});
+            network.relayRequest(encodedRequest, response -> {});
         }
 
         assertThat(network.sendRelayed(singleRequest)).isEqualTo(new Response(List.of(), false));
@@ -177,9 +177,10 @@ class ExchangeGuardTest {
         FanOutResult.SealedReply swapped =
                 new FanOutResult.SealedReply(reply.targetIndex(), reply.nonce() | 1, reply.attachment(), null);
 
-        assertThatThrownBy(() -> request.openResponse(new FanOutResult(List.of(reply, reply), false).encode()))
+        assertThatThrownBy(
+                        () -> request.openResponse(new FanOutResult(List.of(reply, reply), List.of(), false).encode()))
                 .hasMessage("target index 0 is repeated");
-        assertThat(request.openResult(new FanOutResult(List.of(reassigned, swapped), false))
+        assertThat(request.openResult(new FanOutResult(List.of(reassigned, swapped), List.of(), false))
                         .replies())
                 .isEmpty();
         assertThat(network.origin
@@ -212,6 +213,8 @@ class ExchangeGuardTest {
                     thirdParty,
                     floodfill.endpoint(),
                     new QueryDatagram(queryId, query.ephemeralKey(), query.ciphertext()).encode());
+            // In one instant, most of them would overflow the queue of key agreements.
+            network.scheduler.advanceTime(queryId % 100 == 0 ? 1 : 0);
         }
         sendToFloodfill(network.origin.getEndpoint(), pull);
 

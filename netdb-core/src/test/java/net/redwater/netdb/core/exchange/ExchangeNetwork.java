@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -86,7 +88,12 @@ public final class ExchangeNetwork {
     }
 
     byte[] relayRequest(byte[] encodedRequest) {
-        return waitForResult(callback -> relay.exchange().relay(encodedRequest, callback));
+        return waitForResult(callback -> relayRequest(encodedRequest, callback));
+    }
+
+    void relayRequest(byte[] encodedRequest, Consumer<byte[]> callback) {
+        Flow flow = relay.exchange().getLoadControl().createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1, 1));
+        relay.exchange().relay(encodedRequest, flow, callback);
     }
 
     /** Sets the handler of the floodfills with indexes below {@code floodfillCount}. */

@@ -23,4 +23,9 @@ final class ObservedStoreRequest extends ForwardingRequest {
         }
         super.reply(payload, attachment);
     }
+
+    @Override
+    public boolean requestAdmission(long key) {
+        return delegate.requestAdmission(key);
+    }
 }

@@ -37,4 +37,9 @@ public abstract class ForwardingRequest implements IncomingRequest {
     public void requestUpload(Consumer<byte[]> callback) {
         delegate.requestUpload(callback);
     }
+
+    @Override
+    public boolean requestAdmission(long key) {
+        return delegate.requestAdmission(key);
+    }
 }

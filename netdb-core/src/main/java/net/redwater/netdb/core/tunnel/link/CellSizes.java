@@ -8,7 +8,13 @@ public final class CellSizes {
 
     private static final int[] DATAGRAM_BYTES = {48, 336, 544, 800, 1040, Transport.MAX_DATAGRAM_BYTES};
 
+    public static final int MIN_BODY_BYTES = roundUpBodyBytes(0);
+
     private CellSizes() {}
+
+    public static int getDatagramBytes(int bodyBytes) {
+        return bodyBytes + LinkCodec.CELL_OVERHEAD_BYTES;
+    }
 
     /** Returns the smallest body size that holds {@code byteCount} bytes. */
     public static int roundUpBodyBytes(int byteCount) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
 
 /** Answers an accepted build request. Its owner must end it with {@link #establishLink} or {@link #abort}. */
 public final class InboundHandshake {
@@ -33,6 +34,16 @@ public final class InboundHandshake {
         Link link = new Link(table, id, codec.createLinkCodec(replyRecords, false), roundTrip, listener);
         link.sendBuildReply(codec.encodeAnswer(DatagramType.BUILD_REPLY, replyRecords));
         return link;
+    }
+
+    public Endpoint getPeer() {
+        return id.peer();
+    }
+
+    /** Tells the previous hop that this relay or a later one is full, and ends the handshake. */
+    public void refuseRequest() {
+        table.getEnvironment().transport().send(id.peer(), codec.encodeAnswer(DatagramType.BUILD_REFUSAL, new byte[0]));
+        abort();
     }
 
     public void abort() {

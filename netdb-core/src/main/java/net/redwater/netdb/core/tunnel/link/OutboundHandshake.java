@@ -22,6 +22,9 @@ public final class OutboundHandshake {
     public interface Listener {
         void handleReply(byte[] replyRecords);
 
+        /** The peer or a later relay is full. */
+        void handleRefusal();
+
         /** The peer has acknowledged no transmission in time. A reply may still arrive. */
         void handleUnresponsivePeer();
     }
@@ -61,7 +64,7 @@ public final class OutboundHandshake {
     }
 
     private void handleDatagram(DatagramType type, byte[] datagram) {
-        if (type != DatagramType.BUILD_ACK && type != DatagramType.BUILD_REPLY) {
+        if (type != DatagramType.BUILD_ACK && type != DatagramType.BUILD_REPLY && type != DatagramType.BUILD_REFUSAL) {
             return;
         }
         byte[] records = codec.decodeAnswer(datagram);
@@ -72,6 +75,8 @@ public final class OutboundHandshake {
         }
         if (type == DatagramType.BUILD_REPLY) {
             listener.handleReply(records);
+        } else if (type == DatagramType.BUILD_REFUSAL) {
+            listener.handleRefusal();
         }
     }
 }

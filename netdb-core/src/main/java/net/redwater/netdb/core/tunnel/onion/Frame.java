@@ -32,6 +32,11 @@ public record Frame(FrameType type, int messageId, int fragmentIndex, int fragme
         return new Frame(type, 0, 0, 1, new byte[paddingBytes]);
     }
 
+    /** Returns the refusal of the forward cell numbered {@code sequence}. */
+    public static Frame createRefusal(int sequence) {
+        return new Frame(FrameType.REFUSAL, sequence & MAX_MESSAGE_ID, 0, 1, new byte[0]);
+    }
+
     public static List<Frame> splitMessage(int messageId, byte[] message) {
         if (message.length > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(

@@ -9,7 +9,9 @@ public enum FrameType {
     /** Returned unchanged by the last relay. */
     PROBE(1),
     /** Tells the origin that a request has arrived, and that its response waits for floodfills. */
-    RECEIPT(2);
+    RECEIPT(2),
+    /** A relay had no bandwidth for a forward cell. The message ID is the low 16 bits of that cell's sequence number. */
+    REFUSAL(3);
 
     private static final FrameType[] VALUES = values();
 

@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.tunnel.relay;
 
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.tunnel.link.CellSizes;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.onion.BuildResponder;
@@ -11,6 +13,7 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
     final RelayService service;
     final Link inboundLink;
     final RelayCipher cipher;
+    final Flow flow;
 
     private final long startMillis;
     private long lastForwardCellMillis;
@@ -21,6 +24,7 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
         this.service = service;
         inboundLink = inbound.establishLink(responder.createReply(nextReplyRecords), this);
         cipher = responder.createCipher();
+        flow = service.createFlow(inbound.getPeer());
         startMillis = service.getNowMillis();
         lastForwardCellMillis = startMillis;
     }
@@ -48,5 +52,11 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
 
     final void resetIdleTimeout() {
         lastForwardCellMillis = service.getNowMillis();
+    }
+
+    /** Sends a cell at this tunnel's expense. */
+    final void sendCell(Link link, int sequence, byte[] body) {
+        flow.chargeDatagram(CellSizes.getDatagramBytes(body.length));
+        link.sendCell(sequence, body);
     }
 }

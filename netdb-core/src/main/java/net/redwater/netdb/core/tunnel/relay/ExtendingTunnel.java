@@ -39,6 +39,12 @@ final class ExtendingTunnel implements RelayedTunnel, OutboundHandshake.Listener
     }
 
     @Override
+    public void handleRefusal() {
+        inbound.refuseRequest();
+        close();
+    }
+
+    @Override
     public void handleUnresponsivePeer() {
         // The next hop may only be slow, so the entry remains until it expires. The origin races another build.
     }

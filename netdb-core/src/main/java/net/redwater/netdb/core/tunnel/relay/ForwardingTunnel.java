@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.tunnel.relay;
 
+import java.util.Arrays;
+import net.redwater.netdb.core.tunnel.link.CellSizes;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.link.OutboundHandshake;
@@ -25,8 +27,14 @@ final class ForwardingTunnel extends EstablishedTunnel {
         if (forward) {
             resetIdleTimeout();
         }
-        cipher.applyLayer(forward, sequence, body);
-        (forward ? outboundLink : inboundLink).sendCell(sequence, body);
+        if (flow.isExhausted()) {
+            return;
+        }
+        // Only the last relay can address the origin. It answers a cell that was truncated here with a refusal.
+        boolean refused = forward && body.length > CellSizes.MIN_BODY_BYTES && !service.admitCell(flow);
+        byte[] nextBody = refused ? Arrays.copyOf(body, CellSizes.MIN_BODY_BYTES) : body;
+        cipher.applyLayer(forward, sequence, nextBody);
+        sendCell(forward ? outboundLink : inboundLink, sequence, nextBody);
     }
 
     @Override

@@ -6,6 +6,8 @@ import java.util.Set;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.SealedRequest;
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
@@ -40,7 +42,9 @@ public final class RelayService {
     private final DeadlineTimer sweepTimer;
     private final Counter acceptedCounter;
     private final Counter refusedCounter;
+    private final Counter refusedCellCounter;
     private long lastSweepMillis;
+    private long flowCount;
 
     public RelayService(
             Environment environment,
@@ -59,15 +63,18 @@ public final class RelayService {
         refusedCounter = environment
                 .metrics()
                 .getCounter("relay_builds_refused", "Build requests dropped as replayed, mistimed or over capacity.");
+        refusedCellCounter =
+                environment.metrics().getCounter("relay_cells_refused", "Cells refused for lack of bandwidth.");
     }
 
     /** Handles a request for a link that does not exist yet, or throws {@link MalformedMessageException}. */
     public void handleBuildRequest(BuildRequest request) {
-        if (tunnels.size() == MAX_TUNNELS) {
-            sweepTimer.setDeadline(lastSweepMillis + FULL_SWEEP_INTERVAL_MILLIS);
+        if (!exchange.getLoadControl().submitHandshake(request.linkId().peer(), () -> admitBuild(request))) {
             refusedCounter.increment();
-            return;
         }
+    }
+
+    private void admitBuild(BuildRequest request) {
         BuildResponder responder = new BuildResponder(environment, parameters, staticKeys, request.records());
         HopInstruction instruction = responder.getInstruction();
         long currentPeriod =
@@ -78,8 +85,15 @@ public final class RelayService {
             refusedCounter.increment();
             return;
         }
-        acceptedCounter.increment();
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
+        if (tunnels.size() == MAX_TUNNELS
+                || exchange.getLoadControl().getShare(TrafficClass.RELAY).isFull()) {
+            sweepTimer.setDeadline(lastSweepMillis + FULL_SWEEP_INTERVAL_MILLIS);
+            refusedCounter.increment();
+            inbound.refuseRequest();
+            return;
+        }
+        acceptedCounter.increment();
         if (nextHop == null) {
             addTunnel(new TerminatingTunnel(this, inbound, responder, acceptedCounter.getValue()));
         } else {
@@ -98,6 +112,20 @@ public final class RelayService {
 
     void removeTunnel(RelayedTunnel tunnel) {
         tunnels.remove(tunnel);
+    }
+
+    /** Creates the account of one tunnel. Its source is the previous hop, so many tunnels of one origin gain little. */
+    Flow createFlow(Endpoint previousHop) {
+        return exchange.getLoadControl().createFlow(TrafficClass.RELAY, ++flowCount, previousHop);
+    }
+
+    /** Returns whether a forward cell gets bandwidth, for itself and for what it causes. */
+    boolean admitCell(Flow flow) {
+        boolean admitted = flow.admitRequest(Flow.DEFAULT_RANK);
+        if (!admitted) {
+            refusedCellCounter.increment();
+        }
+        return admitted;
     }
 
     Scheduler getScheduler() {

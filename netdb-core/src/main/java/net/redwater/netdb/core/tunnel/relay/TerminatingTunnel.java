@@ -1,12 +1,14 @@
 package net.redwater.netdb.core.tunnel.relay;
 
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.link.CellSizes;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.tunnel.onion.Frame;
 import net.redwater.netdb.core.tunnel.onion.FrameType;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /** A tunnel on its last relay, which echoes probes and runs the fan-out of each request. */
 final class TerminatingTunnel extends EstablishedTunnel {
@@ -22,9 +24,22 @@ final class TerminatingTunnel extends EstablishedTunnel {
 
     @Override
     public void handleCell(Link link, int sequence, byte[] body) {
-        Frame frame = cipher.openFrame(sequence, body);
+        boolean minimumSize = body.length == CellSizes.MIN_BODY_BYTES;
+        Frame frame;
+        try {
+            frame = cipher.openFrame(sequence, body);
+        } catch (MalformedMessageException exception) {
+            if (!minimumSize) {
+                throw exception;
+            }
+            // An earlier relay has truncated the cell.
+            sendFrame(Frame.createRefusal(sequence));
+            return;
+        }
         resetIdleTimeout();
-        if (frame.type() == FrameType.PROBE) {
+        if (!service.getExchange().canRelay() || (!minimumSize && !service.admitCell(flow))) {
+            sendFrame(Frame.createRefusal(sequence));
+        } else if (frame.type() == FrameType.PROBE) {
             sendFrame(frame);
         } else if (frame.type() == FrameType.MESSAGE) {
             byte[] request = service.getReassembler().addFragment(tunnelNumber, frame);
@@ -44,16 +59,16 @@ final class TerminatingTunnel extends EstablishedTunnel {
         Cancellable receiptTimer = service.getScheduler()
                 .schedule(
                         TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
-        service.getExchange().relay(request, response -> {
+        service.getExchange().relay(request, flow, response -> {
             receiptTimer.cancel();
             Frame.splitMessage(messageId, response).forEach(this::sendFrame);
         });
     }
 
     private void sendFrame(Frame frame) {
-        if (!closed && lastSequence < Link.MAX_SEQUENCE) {
+        if (!closed && lastSequence < Link.MAX_SEQUENCE && !flow.isExhausted()) {
             lastSequence++;
-            inboundLink.sendCell(lastSequence, cipher.sealFrame(lastSequence, frame));
+            sendCell(inboundLink, lastSequence, cipher.sealFrame(lastSequence, frame));
         }
     }
 }

@@ -1,0 +1,70 @@
+package net.redwater.netdb.core.client;
+
+import net.redwater.netdb.core.directory.ProofOfWork;
+import net.redwater.netdb.core.directory.StoreQuery;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+
+/** Finds the proof of work of one store in short slices, between which the router's thread does its other work. */
+final class WorkSolver {
+    /** About 0.1 ms with SHA instructions, and 1 ms without. */
+    private static final int HASHES_PER_SLICE = 1024;
+
+    private static final long SLICE_INTERVAL_MILLIS = 1;
+
+    private final Environment environment;
+    private final Runnable solutionListener;
+    private StoreQuery query;
+    private int solvedBits;
+    private int targetBits;
+    private long lastNonce;
+    private Cancellable timer = Cancellable.NONE;
+
+    WorkSolver(Environment environment, StoreQuery query, Runnable solutionListener) {
+        this.environment = environment;
+        this.query = query;
+        this.solutionListener = solutionListener;
+    }
+
+    /** Returns the query with the best solution so far. */
+    StoreQuery getQuery() {
+        return query;
+    }
+
+    /** Unless {@code priceBits} is already paid, searches for one bit more, because a price under attack is rising. */
+    void solvePrice(int priceBits) {
+        if (priceBits > solvedBits) {
+            targetBits = Math.min(priceBits + 1, ProofOfWork.MAX_BITS);
+            scheduleSlice();
+        }
+    }
+
+    boolean isSolving() {
+        return solvedBits < targetBits;
+    }
+
+    void stop() {
+        timer.cancel();
+    }
+
+    private void scheduleSlice() {
+        timer.cancel();
+        timer = environment.scheduler().schedule(SLICE_INTERVAL_MILLIS, this::runSlice);
+    }
+
+    private void runSlice() {
+        ProofOfWork work = new ProofOfWork(environment.crypto(), query.routingKey(), query.stamp());
+        for (int count = 0; count < HASHES_PER_SLICE && isSolving(); count++) {
+            int bits = work.countBits(++lastNonce);
+            if (bits > solvedBits) {
+                solvedBits = bits;
+                query = new StoreQuery(query.routingKey(), query.stamp(), lastNonce);
+            }
+        }
+        if (isSolving()) {
+            scheduleSlice();
+        } else {
+            solutionListener.run();
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package net.redwater.netdb.core.exchange;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The floodfills that sent this router a BUSY recently. An overloaded floodfill cannot afford to refuse every query,
+ * so for a while its silence is reported as a refusal too, and not as the silence that R6 accepts.
+ */
+final class BusyTargets {
+    static final long RETENTION_MILLIS = 8000;
+    private static final int MAX_TARGET_COUNT = 256;
+
+    private final Map<Endpoint, Notice> notices = new LinkedHashMap<>();
+
+    private record Notice(int retryAfterMillis, long expiresAtMillis) {}
+
+    void addTarget(Endpoint endpoint, int retryAfterMillis, long nowMillis) {
+        if (notices.remove(endpoint) == null && notices.size() == MAX_TARGET_COUNT) {
+            notices.remove(notices.keySet().iterator().next());
+        }
+        notices.put(endpoint, new Notice(retryAfterMillis, nowMillis + RETENTION_MILLIS));
+    }
+
+    /** Returns the latest {@code retry_after} of {@code endpoint}, or null if it has not been busy recently. */
+    @Nullable
+    Integer findRetryAfterMillis(Endpoint endpoint, long nowMillis) {
+        Notice notice = notices.get(endpoint);
+        return notice == null || nowMillis >= notice.expiresAtMillis() ? null : notice.retryAfterMillis();
+    }
+}

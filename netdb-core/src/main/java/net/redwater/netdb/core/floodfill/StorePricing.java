@@ -1,0 +1,58 @@
+package net.redwater.netdb.core.floodfill;
+
+import net.redwater.netdb.core.directory.ProofOfWork;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Clock;
+
+/**
+ * The proof of work that this floodfill asks of stores. They are anonymous and their keys can be chosen, so neither
+ * source nor key separates an attacker's stores from a victim's; only cost does.
+ */
+final class StorePricing {
+    /** Reconciliation carries no proof of work, so it leaves the rest of the record store to stores that pay. */
+    static final double MAX_RECONCILED_OCCUPANCY = 0.75;
+
+    private static final double MAX_FREE_OCCUPANCY = 0.5;
+
+    /** A lower price would cost less than the signature does. */
+    private static final int MIN_BITS = 8;
+
+    private static final long RAISE_INTERVAL_MILLIS = 250;
+    private static final long DECAY_INTERVAL_MILLIS = 1000;
+
+    /** After this many intervals without overload, the load price is 0 however high it was. */
+    private static final int MAX_DECAY_COUNT = 8;
+
+    private final Clock clock;
+    private final RecordStore store;
+    private int raisedBits;
+    private long raisedAtMillis;
+
+    StorePricing(Clock clock, RecordStore store) {
+        this.clock = clock;
+        this.store = store;
+        raisedAtMillis = clock.getMonotonicMillis() - RAISE_INTERVAL_MILLIS;
+    }
+
+    /** Doubles the load price, because stores that paid it have exceeded the bandwidth or the disk's rate. */
+    void recordOverload() {
+        long nowMillis = clock.getMonotonicMillis();
+        if (nowMillis - raisedAtMillis >= RAISE_INTERVAL_MILLIS) {
+            raisedBits = Math.min(ProofOfWork.MAX_BITS, Math.max(MIN_BITS, getLoadPriceBits() + 1));
+            raisedAtMillis = nowMillis;
+        }
+    }
+
+    int getLoadPriceBits() {
+        long decayCount = (clock.getMonotonicMillis() - raisedAtMillis) / DECAY_INTERVAL_MILLIS;
+        return decayCount >= MAX_DECAY_COUNT || raisedBits - decayCount < MIN_BITS ? 0 : raisedBits - (int) decayCount;
+    }
+
+    /** Returns the price of the space for {@code routingKey}: nothing for a key that is held, and most for the last. */
+    int getSpacePriceBits(RoutingKey routingKey) {
+        double scarcity = (Math.min(1, store.getOccupancy()) - MAX_FREE_OCCUPANCY) / (1 - MAX_FREE_OCCUPANCY);
+        return scarcity <= 0 || store.findRecord(routingKey) != null
+                ? 0
+                : MIN_BITS + (int) Math.round(scarcity * (ProofOfWork.MAX_BITS - MIN_BITS));
+    }
+}

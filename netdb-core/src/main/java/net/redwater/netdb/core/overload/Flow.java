@@ -1,0 +1,53 @@
+package net.redwater.netdb.core.overload;
+
+import net.redwater.netdb.core.wire.Endpoint;
+
+/** The account within a {@link Share} of one key, such as a routing key or a tunnel, and one source. */
+public final class Flow {
+    /** The rank of a request that involves no other router's admission. */
+    public static final double DEFAULT_RANK = 0.5;
+
+    private final Share share;
+    private final long key;
+    private final long sourceId;
+    private final Endpoint source;
+
+    Flow(Share share, long key, long sourceId, Endpoint source) {
+        this.share = share;
+        this.key = key;
+        this.sourceId = sourceId;
+        this.source = source;
+    }
+
+    /**
+     * Returns whether new work may start. Among equal users, a lower {@code rank}, from 0 to 1, is preferred. All targets
+     * of a request see the same rank, so they tend to admit the same requests, and their answers add up to quorums.
+     */
+    public boolean admitRequest(double rank) {
+        return share.admitRequest(key, sourceId, rank);
+    }
+
+    /** Returns whether even admitted work must stop, because this flow's key has filled the share. */
+    public boolean isExhausted() {
+        return share.isExhaustedBy(key);
+    }
+
+    /** Accounts for a datagram that is no blob fragment. */
+    public void chargeDatagram(int payloadBytes) {
+        share.chargeBytes(key, sourceId, Uplink.getWireBytes(source, payloadBytes));
+    }
+
+    /** Accounts for uploads that are being sent or will be. */
+    public void chargeUploads(int uploadBytes, int copyCount) {
+        share.chargeBlob(key, sourceId, (double) copyCount * Uplink.getWireBytes(source, uploadBytes));
+    }
+
+    /** Accounts for the expected cost of offering an attachment; most offers are never pulled. */
+    public void chargeOffer(int attachmentBytes) {
+        share.chargeBlob(key, sourceId, share.recordOffer() * Uplink.getWireBytes(source, attachmentBytes));
+    }
+
+    public void recordPull() {
+        share.recordPull();
+    }
+}

@@ -1,0 +1,110 @@
+package net.redwater.netdb.core.overload;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.core.wire.RequestType;
+
+/** One router's bandwidth limit, its shares, and its queue of key agreements. */
+public final class LoadControl {
+    /** A limit in bytes per second that no router reaches. */
+    public static final long UNLIMITED_BANDWIDTH = 1L << 40;
+
+    private static final int MIN_RETRY_AFTER_MILLIS = 500;
+    private static final int MAX_RETRY_AFTER_MILLIS = 2500;
+
+    private final Environment environment;
+    private final boolean portsIgnored;
+    private final Predicate<Endpoint> isFloodfill;
+    private final Uplink uplink;
+    private final HandshakeQueue handshakes;
+    private final Map<TrafficClass, Share> shares = new EnumMap<>(TrafficClass.class);
+
+    /** Limits the transport of {@code hostEnvironment}. The router must send through {@link #getTransport} only. */
+    public LoadControl(
+            Environment hostEnvironment,
+            NetworkParameters parameters,
+            long bandwidthBytesPerSecond,
+            Predicate<Endpoint> isFloodfill) {
+        environment = hostEnvironment;
+        this.isFloodfill = isFloodfill;
+        // In a network without prefix rules all routers may share one address.
+        portsIgnored = parameters.addressPrefixRules();
+        uplink = new Uplink(hostEnvironment, bandwidthBytesPerSecond);
+        handshakes = new HandshakeQueue(hostEnvironment);
+    }
+
+    public static LoadControl createUnlimited(Environment environment, NetworkParameters parameters) {
+        return new LoadControl(environment, parameters, UNLIMITED_BANDWIDTH, source -> false);
+    }
+
+    public Transport getTransport() {
+        return uplink;
+    }
+
+    /** Returns whether the uplink is about to drop datagrams, so that even the router's own requests should wait. */
+    public boolean isSaturated() {
+        return uplink.isSaturated(environment.clock().getMonotonicMillis());
+    }
+
+    public Share getShare(TrafficClass trafficClass) {
+        return shares.computeIfAbsent(trafficClass, absentClass -> new Share(environment, uplink, absentClass));
+    }
+
+    public Flow createFlow(TrafficClass trafficClass, long key, Endpoint source) {
+        return new Flow(getShare(trafficClass), key, getSourceId(source), source);
+    }
+
+    /** Creates a flow for traffic that has no key, and is divided by source alone. */
+    public Flow createFlow(TrafficClass trafficClass, Endpoint source) {
+        return createFlow(trafficClass, getSourceId(source), source);
+    }
+
+    /** Returns the class that pays for the reply to a request of {@code type}. */
+    public TrafficClass classifyReply(RequestType type, Endpoint source, boolean hasAttachment) {
+        TrafficClass trafficClass = TrafficClass.of(type, hasAttachment);
+        return trafficClass == TrafficClass.CONTROL && isFloodfill.test(source)
+                ? TrafficClass.MEMBERSHIP
+                : trafficClass;
+    }
+
+    /** Returns the {@code retry_after} of a refusal, which grows with the rate of refusals. */
+    public int getRetryAfterMillis() {
+        double pressure = Math.min(1, getShare(TrafficClass.REFUSAL).getPressure());
+        return MIN_RETRY_AFTER_MILLIS + (int) (pressure * (MAX_RETRY_AFTER_MILLIS - MIN_RETRY_AFTER_MILLIS));
+    }
+
+    /**
+     * Runs {@code task}, which starts with a key agreement, now or after a short wait. Returns false, and never runs it,
+     * if the processor is overloaded.
+     */
+    public boolean submitHandshake(Endpoint source, Runnable task) {
+        if (handshakes.acquireInlineSlot()) {
+            task.run();
+            return true;
+        }
+        return handshakes.enqueueTask(getSourceId(source), isFloodfill.test(source), () -> runDeferredTask(task));
+    }
+
+    private void runDeferredTask(Runnable task) {
+        try {
+            task.run();
+        } catch (MalformedMessageException exception) {
+            environment
+                    .metrics()
+                    .getCounter("malformed_datagrams", "Datagrams dropped because they did not parse.")
+                    .increment();
+        }
+    }
+
+    /** One host can use any port, and any address of its IPv6 /48. */
+    private long getSourceId(Endpoint source) {
+        long address = source.isIpv4() || !portsIgnored ? source.addressLow() : source.addressHigh() >>> Short.SIZE;
+        return Hashes.mixBits(Hashes.mixBits(address) + (portsIgnored ? 0 : source.port()));
+    }
+}

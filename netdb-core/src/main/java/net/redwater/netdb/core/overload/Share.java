@@ -1,0 +1,117 @@
+package net.redwater.netdb.core.overload;
+
+import net.redwater.netdb.core.runtime.Environment;
+import org.jspecify.annotations.Nullable;
+
+/** The bandwidth of one {@link TrafficClass}. It tracks keys and sources only while it is congested. */
+public final class Share {
+    /** The burst that a share may send on its reservation, in milliseconds of the whole uplink. */
+    private static final int BURST_MILLIS = 400;
+
+    /** Below this pressure everything is admitted. */
+    private static final double CONGESTED_PRESSURE = 0.125;
+
+    private static final long TRACKING_TIMEOUT_MILLIS = 2000;
+    private static final double MAX_FAIR_FRACTION = 1.0 / 8;
+    private static final int MAX_OFFER_COUNT = 2048;
+
+    private final Environment environment;
+    private final Uplink uplink;
+    private final TrafficClass trafficClass;
+    private final LeakyBucket reservation;
+    private final double burstBytes;
+    private @Nullable FairAdmission fairAdmission;
+    private long congestedAtMillis;
+    private double offerCount = 1;
+    private double pullCount = 1;
+
+    Share(Environment environment, Uplink uplink, TrafficClass trafficClass) {
+        this.environment = environment;
+        this.uplink = uplink;
+        this.trafficClass = trafficClass;
+        reservation = new LeakyBucket(uplink.getBytesPerMilli() * trafficClass.getReservedFraction(), getNowMillis());
+        burstBytes = uplink.getBytesPerMilli() * BURST_MILLIS;
+    }
+
+    /** Returns 0 for an idle share, and 1 or more if it can neither use its reservation nor borrow. */
+    public double getPressure() {
+        long nowMillis = getNowMillis();
+        if (uplink.isSaturated(nowMillis) && trafficClass != TrafficClass.MEMBERSHIP) {
+            return 1;
+        }
+        double borrowPressure = uplink.getBacklogMillis(nowMillis) / trafficClass.getBorrowThresholdMillis();
+        if (borrowPressure < 1) {
+            // Borrowed bytes are no debt: the reservation must be usable at once when other classes return.
+            reservation.limitLevel(burstBytes * Math.max(borrowPressure, FairAdmission.TARGET_PRESSURE));
+        }
+        return Math.min(borrowPressure, reservation.getLevelBytes(nowMillis) / burstBytes);
+    }
+
+    /** Returns whether the share is at the pressure at which it refuses its heaviest users. */
+    public boolean isFull() {
+        return getPressure() >= FairAdmission.TARGET_PRESSURE;
+    }
+
+    /** Returns whether the share is congested and {@code key} takes over an eighth of it. This precedes refusals. */
+    public boolean isOverFairShare(long key) {
+        return fairAdmission != null
+                && fairAdmission.getKeyFraction(key) > MAX_FAIR_FRACTION
+                && fairAdmission.getKeyBytes(key) > MAX_FAIR_FRACTION * burstBytes
+                && getPressure() >= CONGESTED_PRESSURE;
+    }
+
+    boolean admitRequest(long key, long sourceId, double rank) {
+        double pressure = getPressure();
+        FairAdmission admission = updateTracking(pressure);
+        return admission == null
+                || admission.admitRequest(key, sourceId, rank, pressure, getNowMillis())
+                || pressure < CONGESTED_PRESSURE;
+    }
+
+    boolean isExhaustedBy(long key) {
+        double pressure = getPressure();
+        return updateTracking(pressure) != null && pressure >= 1 && isOverFairShare(key);
+    }
+
+    void chargeBytes(long key, long sourceId, double byteCount) {
+        long nowMillis = getNowMillis();
+        reservation.addBytes(byteCount, nowMillis);
+        if (fairAdmission != null) {
+            fairAdmission.recordUsage(key, sourceId, byteCount, nowMillis);
+        }
+    }
+
+    void chargeBlob(long key, long sourceId, double byteCount) {
+        uplink.commitBlob(byteCount, getNowMillis());
+        chargeBytes(key, sourceId, byteCount);
+    }
+
+    /** Counts an offered attachment, and returns how many pulls recent offers have had on average. */
+    double recordOffer() {
+        if (++offerCount >= MAX_OFFER_COUNT) {
+            offerCount /= 2;
+            pullCount /= 2;
+        }
+        return pullCount / offerCount;
+    }
+
+    void recordPull() {
+        pullCount++;
+    }
+
+    private @Nullable FairAdmission updateTracking(double pressure) {
+        if (pressure >= CONGESTED_PRESSURE) {
+            congestedAtMillis = getNowMillis();
+            if (fairAdmission == null) {
+                fairAdmission = new FairAdmission(environment.random(), congestedAtMillis);
+            }
+        } else if (fairAdmission != null && getNowMillis() - congestedAtMillis > TRACKING_TIMEOUT_MILLIS) {
+            fairAdmission = null;
+        }
+        return fairAdmission;
+    }
+
+    private long getNowMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+}

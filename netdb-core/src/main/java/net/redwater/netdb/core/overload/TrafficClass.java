@@ -1,0 +1,51 @@
+package net.redwater.netdb.core.overload;
+
+import net.redwater.netdb.core.wire.RequestType;
+
+/**
+ * The kinds of work that a router does for others. Each has a reserved fraction of the bandwidth limit, and may borrow
+ * unused bandwidth until the uplink's backlog reaches its threshold. So a higher threshold is a higher priority.
+ */
+public enum TrafficClass {
+    /** Replies without an attachment to other floodfills' probes and gossip. */
+    MEMBERSHIP(0.03, 600),
+    /** Replies without an attachment to any router's polls and reachability tests. */
+    CONTROL(0.03, 400),
+    RELAY(0.05, 400),
+    /** Replies to floods, and reconciliation. */
+    REPLICATION(0.15, 300),
+    /** Tables and relay samples. */
+    DOWNLOAD(0.04, 200),
+    /** Replies to stores, and the floods that they cause. */
+    STORE(0.15, 200),
+    ATTESTATION(0.08, 200),
+    LOOKUP(0.30, 120),
+    PROXY(0.05, 120),
+    /** Refusing every query of a tenfold overload would take more than the whole limit, so refusals have a share too. */
+    REFUSAL(0.06, 20);
+
+    private final double reservedFraction;
+    private final int borrowThresholdMillis;
+
+    TrafficClass(double reservedFraction, int borrowThresholdMillis) {
+        this.reservedFraction = reservedFraction;
+        this.borrowThresholdMillis = borrowThresholdMillis;
+    }
+
+    static TrafficClass of(RequestType type, boolean hasAttachment) {
+        return switch (type) {
+            case LOOKUP -> LOOKUP;
+            case STORE -> STORE;
+            case FLOOD, RECONCILE, FETCH -> REPLICATION;
+            default -> hasAttachment ? DOWNLOAD : CONTROL;
+        };
+    }
+
+    double getReservedFraction() {
+        return reservedFraction;
+    }
+
+    int getBorrowThresholdMillis() {
+        return borrowThresholdMillis;
+    }
+}

@@ -1,0 +1,80 @@
+package net.redwater.netdb.core.overload;
+
+import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+
+/**
+ * Enforces the bandwidth limit on everything that a router sends, and measures the backlog that a link of that rate
+ * would have. It delays nothing. Admission keeps the backlog short, so dropping a datagram is the last resort.
+ */
+final class Uplink implements Transport {
+    private static final int IPV4_HEADER_BYTES = 28;
+    private static final int IPV6_HEADER_BYTES = 48;
+    private static final int MAX_BACKLOG_MILLIS = 1000;
+    private static final int SATURATED_BACKLOG_MILLIS = 800;
+
+    /** Blobs leave in bursts, so the real backlog may exceed the committed one by this much before it counts. */
+    private static final int BURST_ALLOWANCE_MILLIS = 200;
+
+    private final Transport transport;
+    private final Clock clock;
+    private final double bytesPerMilli;
+    private final LeakyBucket sentBytes;
+
+    /** Counts a blob when it is offered. It is sent a round trip later, which is too late to steer admission. */
+    private final LeakyBucket committedBytes;
+
+    private final Counter droppedCounter;
+
+    Uplink(Environment environment, long bytesPerSecond) {
+        transport = environment.transport();
+        clock = environment.clock();
+        bytesPerMilli = bytesPerSecond / 1000.0;
+        sentBytes = new LeakyBucket(bytesPerMilli, clock.getMonotonicMillis());
+        committedBytes = new LeakyBucket(bytesPerMilli, clock.getMonotonicMillis());
+        droppedCounter = environment
+                .metrics()
+                .getCounter("bandwidth_dropped_datagrams", "Datagrams not sent because of the bandwidth limit.");
+    }
+
+    static int getWireBytes(Endpoint peer, int payloadBytes) {
+        return payloadBytes + (peer.isIpv4() ? IPV4_HEADER_BYTES : IPV6_HEADER_BYTES);
+    }
+
+    @Override
+    public void send(Endpoint destination, byte[] datagram) {
+        long nowMillis = clock.getMonotonicMillis();
+        int wireBytes = getWireBytes(destination, datagram.length);
+        if (sentBytes.getLevelBytes(nowMillis) + wireBytes > MAX_BACKLOG_MILLIS * bytesPerMilli) {
+            droppedCounter.increment();
+            return;
+        }
+        sentBytes.addBytes(wireBytes, nowMillis);
+        if (datagram[0] != DatagramType.ATTACHMENT.getCode() && datagram[0] != DatagramType.UPLOAD.getCode()) {
+            committedBytes.addBytes(wireBytes, nowMillis);
+        }
+        transport.send(destination, datagram);
+    }
+
+    void commitBlob(double byteCount, long nowMillis) {
+        committedBytes.addBytes(byteCount, nowMillis);
+    }
+
+    double getBacklogMillis(long nowMillis) {
+        return Math.max(
+                committedBytes.getLevelBytes(nowMillis) / bytesPerMilli,
+                sentBytes.getLevelBytes(nowMillis) / bytesPerMilli - BURST_ALLOWANCE_MILLIS);
+    }
+
+    boolean isSaturated(long nowMillis) {
+        return sentBytes.getLevelBytes(nowMillis) > SATURATED_BACKLOG_MILLIS * bytesPerMilli;
+    }
+
+    double getBytesPerMilli() {
+        return bytesPerMilli;
+    }
+}
