@@ -23,9 +23,4 @@ final class ObservedStoreRequest extends ForwardingRequest {
         }
         super.reply(payload, attachment);
     }
-
-    @Override
-    public boolean requestAdmission(long key) {
-        return delegate.requestAdmission(key);
-    }
 }
