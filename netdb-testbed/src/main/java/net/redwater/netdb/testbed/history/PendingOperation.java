@@ -1,11 +1,6 @@
 package net.redwater.netdb.testbed.history;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.CRC32C;
-import net.redwater.netdb.core.record.EntryPoint;
-import net.redwater.netdb.core.record.RecordBody;
-import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 
 /** An operation that has started and has no result yet. */
@@ -43,23 +38,10 @@ final class PendingOperation {
         expiresAtMillis = record.getHeader().expiresAtMillis();
     }
 
-    void setBody(RecordBody body) {
-        setEncodedBody((body instanceof ServiceRecord service ? restoreDefaultExpiries(service) : body).encode());
-    }
-
-    void setEncodedBody(byte[] plaintext) {
+    void setBody(byte[] plaintext) {
         CRC32C checksum = new CRC32C();
         checksum.update(plaintext);
         bodyChecksum = (int) checksum.getValue();
-    }
-
-    /** A client replaces {@link EntryPoint#RECORD_EXPIRY} by the record's expiry; this undoes that for comparison. */
-    private ServiceRecord restoreDefaultExpiries(ServiceRecord service) {
-        List<EntryPoint> entryPoints = new ArrayList<>(service.entryPoints());
-        entryPoints.replaceAll(entryPoint -> entryPoint.expiresAtMillis() == expiresAtMillis
-                ? new EntryPoint(entryPoint.gateway(), entryPoint.tunnelId(), EntryPoint.RECORD_EXPIRY)
-                : entryPoint);
-        return new ServiceRecord(entryPoints, service.options());
     }
 
     boolean isOverdue(long nowMicros) {

@@ -104,11 +104,14 @@ public final class RouterRecorder {
         return anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(lookup, result));
     }
 
-    /** Runs and records {@code publish}, which takes the callback for its result and returns the published version. */
+    /**
+     * Runs and records {@code publish}, which takes the callback for its result and returns the published version.
+     * Lookups must return {@code body} exactly, so its entry points need explicit expiries.
+     */
     public void recordPublish(
             KeyId key, long scheduledMicros, RecordBody body, ToLongFunction<Consumer<OperationResult>> publish) {
         PendingOperation operation = beginOperation(publishes, key, scheduledMicros);
-        operation.setBody(body);
+        operation.setBody(body.encode());
         operation.setVersion(publish.applyAsLong(
                 anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result))));
     }
@@ -204,7 +207,7 @@ public final class RouterRecorder {
     private Consumer<OperationResult> beginOwnPublish(SignedRecord record) {
         PendingOperation publish = beginOperation(publishes, KeyId.ofRouter(routerIndex), clockMicros.getAsLong());
         publish.setRecord(record);
-        publish.setEncodedBody(record.getBody());
+        publish.setBody(record.getBody());
         return result -> recordResult(publish, result);
     }
 
@@ -222,7 +225,7 @@ public final class RouterRecorder {
         }
         if (result instanceof OperationResult.Found found) {
             operation.setRecord(found.record());
-            operation.setBody(found.body());
+            operation.setBody(found.body().encode());
         } else if (result instanceof OperationResult.Saved saved) {
             if (operation.isSupersededBy(saved.record())) {
                 // The publisher signed again with a higher version (R1), but replicas may hold the first one.

@@ -25,7 +25,7 @@ public final class SyntheticRecords {
 
     public static ServiceRecord createBody(long version) {
         return new ServiceRecord(
-                List.of(new EntryPoint(new RecordKey(1, 2, 3, version), 7, EntryPoint.RECORD_EXPIRY)), Map.of());
+                List.of(new EntryPoint(new RecordKey(1, 2, 3, version), 7, version + 600_000)), Map.of());
     }
 
     public static SignedRecord createRecord(long version) {
