@@ -12,9 +12,7 @@ import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.tunnel.TunnelPool;
-import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,7 @@ public final class Misbehavior {
     private final RandomGenerator random;
     private @Nullable MisbehaviorMode floodfillMode;
     private @Nullable MisbehaviorMode relayMode;
-    private @Nullable Scheduler scheduler;
+    private @Nullable HostileRelay relay;
 
     public Misbehavior(long seed) {
         random = new SplittableRandom(seed);
@@ -45,20 +43,12 @@ public final class Misbehavior {
 
     /** Returns the environment for a new node, which applies the relay mode to outgoing cells. */
     public Environment decorateEnvironment(Environment environment) {
-        return new Environment(
-                environment.clock(),
-                environment.scheduler(),
-                environment.random(),
-                new TamperingCryptoSuite(
-                        environment.crypto(), random, () -> selectMode(relayMode) == MisbehaviorMode.FORGE),
-                new HostileRelayTransport(environment, random, () -> selectMode(relayMode)),
-                environment.storage(),
-                environment.metrics());
+        relay = new HostileRelay(environment, random, () -> selectMode(relayMode));
+        return relay.createNodeEnvironment();
     }
 
     /** Returns the interceptors for a new node, which apply the floodfill mode on top of {@code delegate}. */
     public Interceptors install(Environment environment, NetworkParameters parameters, Interceptors delegate) {
-        scheduler = environment.scheduler();
         HostileFloodfill floodfill = new HostileFloodfill(environment, parameters, random);
         return new Interceptors() {
             @Override
@@ -81,19 +71,10 @@ public final class Misbehavior {
         };
     }
 
-    /** Passes an incoming datagram to {@code receiver} now, later or never. Requires an earlier {@link #install}. */
+    /** Passes an incoming datagram to {@code receiver} now, later or never. Requires {@link #decorateEnvironment}. */
     public void filterDatagram(Endpoint source, byte[] datagram, BiConsumer<Endpoint, byte[]> receiver) {
-        MisbehaviorMode mode =
-                relayMode != null && DatagramType.of(datagram).isTunnelTraffic() ? selectMode(relayMode) : null;
-        if (mode == MisbehaviorMode.DROP || (mode == MisbehaviorMode.BUSY && random.nextBoolean())) {
-            return;
-        }
-        if (mode == MisbehaviorMode.STALL) {
-            Objects.requireNonNull(scheduler, "install must be called before filterDatagram")
-                    .schedule(MisbehaviorMode.generateStallMillis(random), () -> receiver.accept(source, datagram));
-        } else {
-            receiver.accept(source, datagram);
-        }
+        Objects.requireNonNull(relay, "decorateEnvironment must be called before filterDatagram")
+                .filterDatagram(source, datagram, receiver);
     }
 
     private @Nullable MisbehaviorMode selectMode(@Nullable MisbehaviorMode mode) {

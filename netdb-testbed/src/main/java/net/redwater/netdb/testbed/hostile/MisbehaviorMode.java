@@ -8,11 +8,11 @@ import java.util.random.RandomGenerator;
  * maps to the nearest attack on opaque datagrams.
  */
 public enum MisbehaviorMode {
-    /** A floodfill never replies. A relay discards all tunnel datagrams. */
+    /** A floodfill never replies. A relay discards all that it is to forward. */
     DROP,
     /** The request or tunnel datagram is delayed by 5 to 30 seconds. */
     STALL,
-    /** A floodfill confirms stores without storing. A relay accepts tunnels and acknowledges cells, but forwards none. */
+    /** A floodfill confirms stores without storing. A relay accepts tunnels and acknowledges cells, but returns none. */
     ACK_AND_DROP,
     /** A floodfill confirms stores but serves the oldest version that it has. A relay replays earlier datagrams. */
     STALE,
@@ -20,7 +20,7 @@ public enum MisbehaviorMode {
     NOT_FOUND,
     /** A floodfill serves forged records and version claims. A relay alters the datagrams that it forwards. */
     FORGE,
-    /** A floodfill refuses every request as overloaded. A relay discards half of the tunnel datagrams. */
+    /** A floodfill refuses every request as overloaded. A relay discards half of what it is to forward. */
     BUSY,
     /** One of the other modes, chosen at random for each request or datagram. */
     MIXED;

@@ -30,8 +30,9 @@ class MisbehaviorTest {
 
     @ParameterizedTest
     @EnumSource
-    void hostileRelayFailsNoOperation(MisbehaviorMode mode) {
+    void hostileRelaysFailNeitherOthersOperationsNorTheirOwn(MisbehaviorMode mode) {
         network.getRouter(15).getMisbehavior().setRelayMode(mode);
+        reader.getMisbehavior().setRelayMode(mode);
 
         assertNewVersionsAreFound();
     }

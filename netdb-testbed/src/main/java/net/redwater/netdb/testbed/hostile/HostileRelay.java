@@ -1,0 +1,99 @@
+package net.redwater.netdb.testbed.hostile;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link MisbehaviorMode} to the tunnels that one node relays. It acts on the link toward each tunnel's origin,
+ * which all of the tunnel's traffic crosses, and so leaves the node's own tunnels intact.
+ */
+final class HostileRelay implements Transport {
+    private static final int MAX_REPLAY_DELAY_MILLIS = 5000;
+    private static final int MAX_LINK_COUNT = 65_536;
+
+    /** Every tunnel datagram has the link number after its type byte. */
+    private record LinkId(Endpoint peer, long linkNumber) {
+        static LinkId fromDatagram(Endpoint peer, byte[] datagram) {
+            return new LinkId(peer, new ByteReader(datagram).skip(1).readU32());
+        }
+    }
+
+    private final Environment environment;
+    private final RandomGenerator random;
+    private final Supplier<@Nullable MisbehaviorMode> modeSelector;
+    private final Set<LinkId> inboundLinks = new LinkedHashSet<>();
+    private boolean tampering;
+
+    /** {@code modeSelector} returns the concrete mode for one datagram, or null while the relay is honest. */
+    HostileRelay(Environment environment, RandomGenerator random, Supplier<@Nullable MisbehaviorMode> modeSelector) {
+        this.environment = environment;
+        this.random = random;
+        this.modeSelector = modeSelector;
+    }
+
+    Environment createNodeEnvironment() {
+        return new Environment(
+                environment.clock(),
+                environment.scheduler(),
+                environment.random(),
+                new TamperingCryptoSuite(environment.crypto(), random, () -> tampering),
+                this,
+                environment.storage(),
+                environment.metrics());
+    }
+
+    void filterDatagram(Endpoint source, byte[] datagram, BiConsumer<Endpoint, byte[]> receiver) {
+        if (DatagramType.of(datagram) == DatagramType.BUILD_REQUEST) {
+            inboundLinks.add(LinkId.fromDatagram(source, datagram));
+            if (inboundLinks.size() > MAX_LINK_COUNT) {
+                inboundLinks.remove(inboundLinks.iterator().next());
+            }
+        }
+        MisbehaviorMode mode = selectMode(source, datagram);
+        if (mode == MisbehaviorMode.DROP || (mode == MisbehaviorMode.BUSY && random.nextBoolean())) {
+            return;
+        }
+        if (mode == MisbehaviorMode.STALL) {
+            environment
+                    .scheduler()
+                    .schedule(MisbehaviorMode.generateStallMillis(random), () -> receiver.accept(source, datagram));
+            return;
+        }
+        tampering = mode == MisbehaviorMode.FORGE;
+        receiver.accept(source, datagram);
+        tampering = false;
+    }
+
+    /** Discards or replays cells. Build replies and link acknowledgments pass, so the neighbor sees a working link. */
+    @Override
+    public void send(Endpoint destination, byte[] datagram) {
+        MisbehaviorMode mode =
+                DatagramType.of(datagram) == DatagramType.CELL ? selectMode(destination, datagram) : null;
+        if (mode == MisbehaviorMode.ACK_AND_DROP || mode == MisbehaviorMode.NOT_FOUND) {
+            return;
+        }
+        Transport transport = environment.transport();
+        if (mode == MisbehaviorMode.STALE) {
+            byte[] copy = datagram.clone();
+            environment
+                    .scheduler()
+                    .schedule(random.nextInt(MAX_REPLAY_DELAY_MILLIS), () -> transport.send(destination, copy));
+        }
+        transport.send(destination, datagram);
+    }
+
+    private @Nullable MisbehaviorMode selectMode(Endpoint peer, byte[] datagram) {
+        boolean relayed = DatagramType.of(datagram).isTunnelTraffic()
+                && inboundLinks.contains(LinkId.fromDatagram(peer, datagram));
+        return relayed ? modeSelector.get() : null;
+    }
+}
