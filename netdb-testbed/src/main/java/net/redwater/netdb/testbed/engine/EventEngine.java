@@ -15,6 +15,7 @@ public final class EventEngine implements AutoCloseable {
     private static final int SHARDS_PER_THREAD = 4;
 
     private final List<Shard> shards = new ArrayList<>();
+    private final Inboxes inboxes;
     private final @Nullable ForkJoinPool pool;
     private final long lookaheadMicros;
     private long nowMicros;
@@ -35,19 +36,19 @@ public final class EventEngine implements AutoCloseable {
         this.lookaheadMicros = lookaheadMicros;
         this.pool = threadCount == 1 ? null : new ForkJoinPool(threadCount);
         int shardCount = threadCount == 1 ? 1 : threadCount * SHARDS_PER_THREAD;
+        inboxes = new Inboxes(shardCount);
         for (int index = 0; index < shardCount; index++) {
-            shards.add(new Shard(startMicros));
+            shards.add(new Shard(index, inboxes, startMicros));
         }
     }
 
-    /** Creates a process. Must not be called from an event. */
+    /** Creates the process with the next index, from 0. Must not be called from an event. */
     public LogicalProcess createProcess() {
         if (processCount == 1 << LogicalProcess.INDEX_BITS) {
             throw new IllegalStateException("processCount=" + processCount + " is the maximum");
         }
         int index = processCount++;
-        int shardIndex = index % shards.size();
-        return new LogicalProcess(index, shardIndex, shards.get(shardIndex), lookaheadMicros);
+        return new LogicalProcess(index, shards.get(inboxes.getShardIndex(index)), lookaheadMicros);
     }
 
     /** Returns the virtual time between runs. Events use {@link LogicalProcess#getNowMicros}. */

@@ -8,14 +8,12 @@ public final class LogicalProcess {
     static final int INDEX_BITS = 24;
 
     private final int index;
-    private final int shardIndex;
     private final Shard shard;
     private final long lookaheadMicros;
     private long createdEventCount;
 
-    LogicalProcess(int index, int shardIndex, Shard shard, long lookaheadMicros) {
+    LogicalProcess(int index, Shard shard, long lookaheadMicros) {
         this.index = index;
-        this.shardIndex = shardIndex;
         this.shard = shard;
         this.lookaheadMicros = lookaheadMicros;
     }
@@ -27,31 +25,31 @@ public final class LogicalProcess {
 
     /** Processes with equal shard indexes never run concurrently, so they may share scratch buffers. */
     public int getShardIndex() {
-        return shardIndex;
+        return shard.getIndex();
     }
 
     /** Runs {@code event} on this process after the delay, at least 0. Events of equal time run in call order. */
     public void scheduleEvent(long delayMicros, Event event) {
-        enqueueEvent(shard, Math.max(0, delayMicros), event);
+        enqueueEvent(index, Math.max(0, delayMicros), event);
     }
 
     /**
-     * Runs {@code event} on {@code destination} after the delay.
+     * Runs {@code event} on the process at {@code destinationIndex} after the delay.
      *
      * @throws IllegalArgumentException if the delay is below the engine's lookahead
      */
-    public void sendEvent(LogicalProcess destination, long delayMicros, Event event) {
+    public void sendEvent(int destinationIndex, long delayMicros, Event event) {
         if (delayMicros < lookaheadMicros) {
             throw new IllegalArgumentException(
                     "delayMicros=" + delayMicros + " must be at least lookaheadMicros=" + lookaheadMicros);
         }
-        enqueueEvent(destination.shard, delayMicros, event);
+        enqueueEvent(destinationIndex, delayMicros, event);
     }
 
-    private void enqueueEvent(Shard destination, long delayMicros, Event event) {
+    private void enqueueEvent(int destinationIndex, long delayMicros, Event event) {
         long nowMicros = shard.getNowMicros();
         event.timeMicros = nowMicros + Math.min(delayMicros, Long.MAX_VALUE - nowMicros);
         event.tieBreaker = (createdEventCount++ << INDEX_BITS) | index;
-        shard.sendEvent(destination, event);
+        shard.sendEvent(destinationIndex, event);
     }
 }

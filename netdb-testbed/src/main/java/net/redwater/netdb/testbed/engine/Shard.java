@@ -1,21 +1,22 @@
 package net.redwater.netdb.testbed.engine;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
-
 /** A group of logical processes with one queue and one clock. One thread at a time runs it. */
 final class Shard {
     private final EventQueue queue = new EventQueue();
-
-    /** A lock-free stack of events from other shards. Its order is irrelevant, as the queue's order is total. */
-    private final AtomicReference<@Nullable Event> inbox = new AtomicReference<>();
-
+    private final int index;
+    private final Inboxes inboxes;
     private long nowMicros;
     private long firstSentTimeMicros = Long.MAX_VALUE;
     private long eventCount;
 
-    Shard(long nowMicros) {
+    Shard(int index, Inboxes inboxes, long nowMicros) {
+        this.index = index;
+        this.inboxes = inboxes;
         this.nowMicros = nowMicros;
+    }
+
+    int getIndex() {
+        return index;
     }
 
     long getNowMicros() {
@@ -31,21 +32,20 @@ final class Shard {
         return Math.min(queue.getFirstTimeMicros(), firstSentTimeMicros);
     }
 
-    void sendEvent(Shard destination, Event event) {
-        if (destination == this) {
+    void sendEvent(int processIndex, Event event) {
+        int shardIndex = inboxes.getShardIndex(processIndex);
+        if (shardIndex == index) {
             queue.add(event);
             return;
         }
         firstSentTimeMicros = Math.min(firstSentTimeMicros, event.timeMicros);
-        do {
-            event.nextInInbox = destination.inbox.get();
-        } while (!destination.inbox.compareAndSet(event.nextInInbox, event));
+        inboxes.addEvent(shardIndex, event);
     }
 
     /** Runs all events before {@code endMicros} and sets the clock to it. */
     void runWindow(long endMicros) {
         firstSentTimeMicros = Long.MAX_VALUE;
-        drainInbox();
+        inboxes.drainInto(index, queue);
         while (queue.getFirstTimeMicros() < endMicros) {
             Event event = queue.removeFirst();
             nowMicros = event.timeMicros;
@@ -53,15 +53,5 @@ final class Shard {
             event.run();
         }
         nowMicros = endMicros;
-    }
-
-    private void drainInbox() {
-        Event event = inbox.getAndSet(null);
-        while (event != null) {
-            Event next = event.nextInInbox;
-            event.nextInInbox = null;
-            queue.add(event);
-            event = next;
-        }
     }
 }

@@ -67,12 +67,11 @@ final class SimulatedRouterHost implements RouterHost {
             throw new IllegalStateException("router " + routerIndex + " sent a datagram of " + datagram.length
                     + " bytes, expected at most " + Transport.MAX_DATAGRAM_BYTES);
         }
-        SimulatedRouterHost destination = network.getRouterHost(destinationIndex);
         // Receivers decrypt in place, while senders keep their array for retransmission.
         process.sendEvent(
-                destination.process,
+                destinationIndex,
                 Math.max(delayMicros, SimulatedHost.MIN_DELAY_MICROS),
-                new DatagramEvent(routerIndex, destination, datagram.clone()));
+                new DatagramEvent(network, routerIndex, destinationIndex, datagram.clone()));
     }
 
     @Override
@@ -91,19 +90,21 @@ final class SimulatedRouterHost implements RouterHost {
     }
 
     private static final class DatagramEvent extends Event {
+        private final SimulatedHost network;
         private final int sourceIndex;
-        private final SimulatedRouterHost destination;
+        private final int destinationIndex;
         private final byte[] datagram;
 
-        DatagramEvent(int sourceIndex, SimulatedRouterHost destination, byte[] datagram) {
+        DatagramEvent(SimulatedHost network, int sourceIndex, int destinationIndex, byte[] datagram) {
+            this.network = network;
             this.sourceIndex = sourceIndex;
-            this.destination = destination;
+            this.destinationIndex = destinationIndex;
             this.datagram = datagram;
         }
 
         @Override
         protected void run() {
-            destination.receiver.handleDatagram(sourceIndex, datagram);
+            network.getRouterHost(destinationIndex).receiver.handleDatagram(sourceIndex, datagram);
         }
     }
 }

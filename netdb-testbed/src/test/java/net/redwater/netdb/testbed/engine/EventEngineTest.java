@@ -43,8 +43,8 @@ class EventEngineTest {
     void propagatesAnExceptionFromAWorkerThread() {
         try (EventEngine engine = new EventEngine(0, LOOKAHEAD_MICROS, 2)) {
             LogicalProcess source = engine.createProcess();
-            LogicalProcess destination = engine.createProcess();
-            source.scheduleEvent(5, createEvent(() -> source.sendEvent(destination, 9, createEvent(() -> {}))));
+            engine.createProcess();
+            source.scheduleEvent(5, createEvent(() -> source.sendEvent(1, 9, createEvent(() -> {}))));
 
             assertThatThrownBy(() -> engine.runUntil(100)).hasMessageContaining("delayMicros=9");
         }
@@ -68,11 +68,11 @@ class EventEngineTest {
     private record Forwarder(LogicalProcess process, SplittableRandom random, List<Long> trace) {
         void forwardMessage(int messageId, List<Forwarder> forwarders) {
             trace.add(process.getNowMicros() * 1_000 + messageId);
-            Forwarder next = forwarders.get(random.nextInt(forwarders.size()));
+            int nextIndex = random.nextInt(forwarders.size());
             process.sendEvent(
-                    next.process(),
+                    nextIndex,
                     LOOKAHEAD_MICROS + random.nextInt(3),
-                    createEvent(() -> next.forwardMessage(messageId, forwarders)));
+                    createEvent(() -> forwarders.get(nextIndex).forwardMessage(messageId, forwarders)));
         }
     }
 
