@@ -27,6 +27,10 @@ final class Placement {
         return contact.routerKey().equals(routerKey);
     }
 
+    boolean isIsolated() {
+        return membership.isIsolated();
+    }
+
     ReplicaRange getRange(FloodfillTable table) {
         return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
     }

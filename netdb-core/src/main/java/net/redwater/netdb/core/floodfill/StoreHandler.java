@@ -72,6 +72,11 @@ final class StoreHandler implements RequestHandler {
     public void handleRequest(IncomingRequest request) {
         Waiter waiter = new Waiter(request);
         StoreQuery query = waiter.query;
+        // A publisher may notice a partition much later, and would take the other side's silence for crashes (R15).
+        if (placement.isIsolated() && RequestType.of(request.getPayload()) == RequestType.STORE) {
+            request.refuse(new DirectoryReply.NotReady().encode());
+            return;
+        }
         if (answerIfDurable(query, request)) {
             return;
         }

@@ -1,0 +1,61 @@
+package net.redwater.netdb.testbed.exploration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+
+/** Defects that generated scenarios found, reduced so that they do not depend on a seed. */
+class ExplorationRegressionTest {
+    @Test
+    void floodfillThatRestartsAfterItsRemovalStillHoldsItsRecords() {
+        SimulatedNetwork network = SimulatedNetwork.builder().start();
+        ServiceIdentity service = network.createService();
+        network.getRouter(20).publish(service, network.createRecord());
+        network.advanceTime(1000);
+        SimulatedRouter replica = network.getClosestReplicas(service.address()).get(0);
+        replica.crash();
+        network.advanceTime(120_000);
+        // During this run, the floodfill persists the table that no longer lists it.
+        replica.start();
+        network.advanceTime(8000);
+
+        replica.start();
+
+        RouterNode node = replica.getNode();
+        assertThat(node.getMembership()
+                        .getTable()
+                        .contains(replica.getIdentity().key()))
+                .isFalse();
+        assertThat(node.getStoredRecords().values())
+                .extracting(SignedRecord::getKey)
+                .contains(service.address().getKey());
+    }
+
+    @Test
+    void minoritySideSavesNothingBeforeItsPublishersNoticeThePartition() {
+        SimulatedNetwork network =
+                SimulatedNetwork.builder().floodfillCount(9).relayCount(24).start();
+        network.advanceTime(60_000);
+        // Four floodfills and all relays: tunnels keep working, so only a poll reveals the partition to a relay.
+        network.partitionRouters(network.getRouters().subList(5, 33));
+        List<OperationResult> results = new ArrayList<>();
+
+        for (SimulatedRouter router : network.getRouters().subList(9, 33)) {
+            router.getPublisher(network.createService()).publish(network.createRecord(), results::add);
+        }
+        network.advanceTime(10_000);
+
+        assertThat(results)
+                .hasSize(24)
+                .extracting(OperationResult::getStatus)
+                .doesNotContain(OperationResult.Status.SAVED);
+    }
+}
