@@ -73,7 +73,7 @@ final class StoreHandler implements RequestHandler {
         Waiter waiter = new Waiter(request);
         StoreQuery query = waiter.query;
         // A publisher may notice a partition much later, and would take the other side's silence for crashes (R15).
-        if (placement.isIsolated() && RequestType.of(request.getPayload()) == RequestType.STORE) {
+        if (waiter.fromPublisher && placement.isIsolated()) {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }
