@@ -199,19 +199,26 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 getQuorums(each -> List.of(ReplicaGroups.getWriteQuorum(each.closest()))), this::hasConfirmed)) {
             return restAreSilent || timedOut;
         }
-        // A reader's quorum may miss this write. So the closest that lack it must have been silent for longer than an
-        // attempt, after which they catch up before they answer again (R7).
+        long closestCount = groups.closest().stream().filter(this::hasConfirmed).count();
+        if (restAreSilent
+                && closestCount >= ReplicaGroups.MIN_REPLICA_COUNT
+                && 2 * closestCount > groups.closest().size()) {
+            return true;
+        }
+        // These replicas may be the minority of a partition. So the others must have been silent for longer than an
+        // attempt: by then a minority has noticed its isolation and refuses, and the silent ones must catch up (R7).
         boolean closestWillCatchUp = groups.closest().stream()
                 .allMatch(isSilentOrDone.and(member -> hasConfirmed(member)
                         || hasRejected(states.getState(member))
                         || states.getState(member).getMissSpanMillis() > StoreQuery.ATTEMPT_MILLIS));
-        boolean isValid = states.findRejectedResult(groups.senior()).isEmpty();
+        boolean isValid = groups.senior().stream()
+                        .map(states::getState)
+                        .filter(StoreOperation::hasRejected)
+                        .count()
+                <= ReplicaGroups.getMaxFaultCount(groups.senior());
         return closestWillCatchUp
-                && isValid
                 && (ReplicaGroups.getWriteQuorum(groups.senior()).isMet(this::hasConfirmed)
-                        || (restAreSilent
-                                && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT)
-                                        .isMet(this::hasConfirmed)));
+                        || (restAreSilent && isValid && closestCount >= ReplicaGroups.MIN_REPLICA_COUNT));
     }
 
     private static boolean claimsNewerVersion(ReplicaState state) {

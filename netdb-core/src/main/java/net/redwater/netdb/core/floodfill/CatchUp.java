@@ -121,13 +121,21 @@ final class CatchUp {
         if (Quorum.areMet(groups.getReadQuorums(), isReconciled)) {
             return Readiness.READY;
         }
-        boolean hasGroupQuorum = ReplicaGroups.getReadQuorum(groups.closest()).isMet(isReconciled)
-                || ReplicaGroups.getReadQuorum(groups.senior()).isMet(isReconciled);
+        boolean hasGroupQuorum =
+                hasGroupQuorum(groups.closest(), isReconciled) || hasGroupQuorum(groups.senior(), isReconciled);
         // If the former replicas are gone for good, a record that was saved here since then must still be served.
         boolean usable = restAreSilent
                 ? hasGroupQuorum || holdsRecord || answerCount >= ReplicaGroups.MIN_REPLICA_COUNT
                 : hasGroupQuorum && isOverdue();
         return usable && !isolated ? Readiness.PROVISIONAL : Readiness.NOT_READY;
+    }
+
+    /** In a group of 4 or 7 that includes this floodfill, a read quorum of the others would need a faulty one. */
+    private boolean hasGroupQuorum(List<Contact> group, Predicate<Contact> isReconciled) {
+        long honestPeerCount =
+                group.stream().filter(peers::containsKey).count() - ReplicaGroups.getMaxFaultCount(group);
+        Quorum quorum = ReplicaGroups.getReadQuorum(group);
+        return quorum.countMembers(isReconciled) >= Math.min(quorum.requiredCount(), honestPeerCount);
     }
 
     private boolean isReconciled(Contact contact, RoutingKey routingKey) {

@@ -27,8 +27,15 @@ final class Placement {
         return contact.routerKey().equals(routerKey);
     }
 
-    boolean isIsolated() {
-        return membership.isIsolated();
+    /**
+     * Returns whether readers may stop asking this floodfill before publishers do: when it is cut off (R15), has opted out,
+     * or has been removed. A removal needs no advance notice only because the floodfill confirms nothing by then (R8).
+     */
+    boolean isLeaving() {
+        List<FloodfillTable> writeTables = membership.getWriteTables();
+        return membership.isIsolated()
+                || membership.isOptedOut()
+                || !writeTables.get(writeTables.size() - 1).contains(routerKey);
     }
 
     ReplicaRange getRange(FloodfillTable table) {

@@ -72,8 +72,7 @@ final class StoreHandler implements RequestHandler {
     public void handleRequest(IncomingRequest request) {
         Waiter waiter = new Waiter(request);
         StoreQuery query = waiter.query;
-        // A publisher may notice a partition much later, and would take the other side's silence for crashes (R15).
-        if (waiter.fromPublisher && placement.isIsolated()) {
+        if (waiter.fromPublisher && placement.isLeaving()) {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }

@@ -155,6 +155,11 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public boolean isOptedOut() {
+        return !enrollment.isOptedIn();
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }

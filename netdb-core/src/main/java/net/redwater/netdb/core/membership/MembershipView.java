@@ -34,6 +34,11 @@ public interface MembershipView {
     /** Returns whether this router cannot reach most floodfills, and so assumes that it is cut off (R15). */
     boolean isIsolated();
 
+    /** Returns whether this router has stopped volunteering, so that others may remove it although it is not silent. */
+    default boolean isOptedOut() {
+        return false;
+    }
+
     /** Runs {@code listener} after each change of the table, of readiness or of isolation. */
     void addListener(Runnable listener);
 }
