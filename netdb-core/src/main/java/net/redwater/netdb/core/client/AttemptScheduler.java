@@ -66,7 +66,7 @@ final class AttemptScheduler {
         context.retryBudget().recordOperation();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
         demand = context.tunnels().addDemand(() -> {
-            if (waitingForTunnel && !stopped) {
+            if ((waitingForTunnel || isHedgeUnanswered()) && !stopped) {
                 sendAttempt();
             }
         });
@@ -116,7 +116,7 @@ final class AttemptScheduler {
             return;
         }
         Attempt attempt = new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis());
-        SentAttempt sent = new SentAttempt(tunnel);
+        SentAttempt sent = new SentAttempt(tunnel, context.getMonotonicMillis());
         sentAttempts.add(sent);
         Request request = operation.createRequest(attempt);
         if (request == null) {
@@ -164,6 +164,17 @@ final class AttemptScheduler {
         }
     }
 
+    /** When a hedge is unanswered too, a new tunnel probably replaces the failed ones, and is worth trying at once. */
+    private boolean isHedgeUnanswered() {
+        int attemptCount = sentAttempts.size();
+        if (attemptCount < 2 || attemptCount >= MAX_ATTEMPT_COUNT) {
+            return false;
+        }
+        SentAttempt latest = sentAttempts.get(attemptCount - 1);
+        return !latest.answered
+                && context.getMonotonicMillis() - latest.sentMillis > latest.tunnel.getRoundTripMillis() / 2;
+    }
+
     private void scheduleRetry(long minDelayMillis) {
         scheduleAttempt(
                 Math.max(minDelayMillis, sentAttempts.size() < IMMEDIATE_ATTEMPT_COUNT ? 0 : RETRY_DELAY_MILLIS));
@@ -195,10 +206,12 @@ final class AttemptScheduler {
 
     private static final class SentAttempt {
         final Tunnel tunnel;
+        final long sentMillis;
         Cancellable request = Cancellable.NONE;
         boolean answered;
 
-        SentAttempt(Tunnel tunnel) {
+        SentAttempt(Tunnel tunnel, long sentMillis) {
+            this.sentMillis = sentMillis;
             this.tunnel = tunnel;
         }
 

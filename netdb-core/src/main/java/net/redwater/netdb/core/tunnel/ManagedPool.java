@@ -59,7 +59,13 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
 
     @Override
     public List<Tunnel> getTunnels() {
-        return Collections.unmodifiableList(ranking.getTunnels());
+        List<OriginTunnel> tunnels = ranking.getTunnels();
+        // A hedge prefers a disjoint tunnel to a better-ranked one, so suspect tunnels are offered only as a last
+        // resort.
+        if (!tunnels.isEmpty() && tunnels.get(0).getHealth() != TunnelHealth.SUSPECT) {
+            tunnels.removeIf(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT);
+        }
+        return Collections.unmodifiableList(tunnels);
     }
 
     @Override
@@ -94,6 +100,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         }
         if (tunnel.getPath().firstHop().needsVerification()) {
             tunnel.verifyHealth(true);
+        }
+        if (build.isRetry() && tunnel.getPath().firstHop().isDown()) {
+            // Its first hop has forwarded builds and discarded cells before, so the tunnel only carries the probe.
+            retireTunnel(tunnel);
+            return;
         }
         ranking.addTunnel(tunnel, context.environment().random());
         retireSurplusTunnel(tunnel);
