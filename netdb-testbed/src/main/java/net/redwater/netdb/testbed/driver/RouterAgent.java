@@ -99,6 +99,10 @@ final class RouterAgent {
                 .values()
                 .forEach(machine::importFloodfills);
         services.forEach(ServiceAgent::resumePublishing);
+        if (router.isFloodfill()) {
+            // After a crash, this shows what the disk has lost before the catch-up repairs it.
+            recordSnapshot();
+        }
     }
 
     /** Prepares each disk that a crash with {@code disk = "old"} will switch to. */
