@@ -30,11 +30,11 @@ final class BuildScheduler {
         this.listener = listener;
     }
 
-    /** Starts builds until {@code readyPaths} and the builds that are not late add up to {@code targetCount}. */
+    /** Starts builds until {@code readyPaths} and the builds that should complete add up to {@code targetCount}. */
     void startBuilds(List<TunnelPath> readyPaths, int targetCount) {
         List<TunnelPath> paths = new ArrayList<>(readyPaths);
         for (TunnelBuild build : builds) {
-            if (!build.isLate() && !build.isRetry()) {
+            if (isExpectedToComplete(build)) {
                 paths.add(build.getPath());
             }
         }
@@ -73,6 +73,12 @@ final class BuildScheduler {
         builds.forEach(TunnelBuild::abort);
         builds.clear();
         consecutiveLateCount = 0;
+    }
+
+    private boolean isExpectedToComplete(TunnelBuild build) {
+        boolean firstHopBypassed = build.getPath().firstHop().isDown()
+                && !context.firstHops().getActiveHops().isEmpty();
+        return !build.isLate() && !build.isRetry() && !firstHopBypassed;
     }
 
     /** Starts a build that is disjoint from {@code paths} if it can be, and adds its path to them. */

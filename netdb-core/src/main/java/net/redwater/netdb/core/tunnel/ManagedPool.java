@@ -120,11 +120,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     public void handleDegradation(OriginTunnel tunnel) {
         if (tunnel.getHealth() == TunnelHealth.FAILED) {
             retireTunnel(tunnel);
-            maintainTunnels();
         } else {
             // Failures are correlated, so the other tunnels are probed before requests fail over to them.
             ranking.getTunnels().forEach(other -> other.verifyHealth(false));
         }
+        maintainTunnels();
     }
 
     @Override

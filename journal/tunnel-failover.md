@@ -1,0 +1,46 @@
+# Failing over without learning from lookups
+
+**Problem.** When 10% of routers crash, 27% of tunnels and both first hops of 1% of routers are lost, and
+no lookup may fail. But a lookup's timeout must not rebuild a tunnel (R12), and first hops must not change
+on weak evidence.
+
+**Design.** Probing often enough to notice within a second would cost more than the idle budget. The last
+relay instead sends a receipt when floodfills are slow, so silence is evidence about relays alone. Failover
+is separate from replacement: a standby takes over at once, and the sticky hop is replaced minutes later.
+
+**Measured** in the simulator, one seed. 600 routers, links of 20 to 200 ms and 0.5% loss unless stated;
+about 29,000 lookups, or 60,000 with 1,500 routers.
+
+| Fault | Failed lookups | p99 of the worst 10 s | Slowest |
+|---|---|---|---|
+| 10% of 1,500 routers crash | 0 | 1,556 ms | 4.0 s |
+| The same, first version | 0 | 1,434 ms | 5.3 s |
+| 10% of relays drop all tunnel traffic | 0 | 1,638 ms | 3.3 s |
+| 10% of relays build and acknowledge, but drop cells | 0 | 1,810 ms | 3.2 s |
+| 400 ms links, 2% loss, 3% of relays crash | 0 | 4,325 ms | 7.1 s |
+| The same, first version | 4 | 4,588 ms | timeout |
+| 400 ms links, 2% loss, 10% of relays crash | 10 | 6,324 ms | timeout |
+
+With 600 routers and 60 floodfills, an intermediate version missed the 2 s target when 10% of all routers
+crashed (2,589 ms, no failure); the cause was not isolated.
+
+Failures in the last row, after each change:
+
+| Change | Failed |
+|---|---|
+| First version: rebuild after each tunnel's last probe | 30 |
+| Blame the first hop at the first missed probe; several suspect tunnels are due for replacement | 29 |
+| Hide suspect tunnels; an unanswered hedge moves to a new tunnel at once | 25 |
+| Unrelated changes in other packages | 28 |
+| Start those replacements when tunnels become suspect (the second step had omitted that call); disregard builds on a hop that is down | 10 |
+
+In traces taken before the last step, most failing lookups had lost all 4 tunnels. Detection, a probe, a
+build and the lookup then take at least 4 round trips of 1.2 to 2 s, which leaves little room for another failure.
+
+**Wrong guesses.**
+
+- Many late builds were taken to mean isolation, and slowed a pool to one build a second. On one side of an even
+  split only a quarter of paths work, and a router had no tunnel for 15.5 s. A pool now slows down that far only
+  if no first hop acknowledges.
+- A failed tunnel was closed at once. In a test where the delay jumped by 900 ms, that lost 462 of 1,000
+  requests. It now stays open for 6 s.
