@@ -166,6 +166,33 @@ final class NetdbCommandTest {
         assertThat(Results.formatRecord(record)).isEqualTo("\n  option note=a\\u001b[2J\\u000ab");
     }
 
+    @Test
+    void simulateWritesAReportThatNamesTheStandInCryptography() throws IOException {
+        Path file = Files.writeString(directory.resolve("scenario.toml"), """
+                duration = "2s"
+                network = { routers = 10, floodfills = 4, services = 2 }
+                load = { lookups_per_second = 10 }
+                """);
+
+        JsonNode report = runCommand("scenario", "simulate", file, "--json", "--out", directory)
+                .assertExitCode(0)
+                .parseJson();
+
+        assertThat(report.at("/lookups/by_status/FOUND").asInt()).isPositive();
+        assertThat(directory.resolve("report.json")).content().contains("stand-in");
+    }
+
+    @Test
+    void exploreReportsItsSeedsAndRefusesAnEmptyRange() throws IOException {
+        JsonNode result = runCommand(
+                        "scenario", "explore", "--first-seed", 4, "--count", 1, "--json", "--out", directory)
+                .assertExitCode(0)
+                .parseJson();
+
+        assertThat(result).hasToString("{\"first_seed\":4,\"count\":1,\"failures\":[]}");
+        runCommand("scenario", "explore", "--count", 0).assertBadInput("--count is 0");
+    }
+
     private static CommandResult runCommand(Object... arguments) {
         StringWriter stdout = new StringWriter();
         StringWriter stderr = new StringWriter();

@@ -1,0 +1,40 @@
+package net.redwater.netdb.testbed.exploration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.testbed.scenario.NetworkSettings;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
+import org.junit.jupiter.api.Test;
+
+class ScenarioExplorerTest {
+    @Test
+    void generatedScenariosAreReproducibleDistinctAndValid() {
+        Set<NetworkSettings> networks = new HashSet<>();
+        for (long seed = -100; seed < 100; seed++) {
+            String text = ScenarioGenerator.generateScenario(seed);
+            assertThat(ScenarioGenerator.generateScenario(seed)).isEqualTo(text);
+            networks.add(ScenarioFile.parse("seed " + seed, text).network());
+        }
+
+        assertThat(networks)
+                .hasSize(200)
+                .extracting(NetworkSettings::floodfillCount)
+                .contains(3, 4, 5, 6, 7, 8);
+    }
+
+    @Test
+    void firstSeedsOfEveryPatternHaveNoViolation() {
+        int seedCount = 2 * FaultPattern.values().length;
+        List<Integer> completedCounts = new ArrayList<>();
+
+        List<SeedFailure> failures = ScenarioExplorer.exploreSeeds(
+                1, seedCount, 2, (completedCount, failure) -> completedCounts.add(completedCount));
+
+        assertThat(completedCounts).hasSize(seedCount).isSorted();
+        assertThat(failures).isEmpty();
+    }
+}
