@@ -25,7 +25,7 @@ final class FirstHopSet {
     static final int STICKY_COUNT = 2;
     static final int MAX_HOP_COUNT = 6;
 
-    /** Long enough for membership to notice an isolation, which stops the drawing of standbys. */
+    /** Long enough for membership to notice an isolation, which stops the eviction of standbys. */
     private static final long MIN_STANDBY_DOWNTIME_MILLIS = 5_000;
 
     private static final byte[] STORAGE_KEY = "first_hops".getBytes(StandardCharsets.US_ASCII);
@@ -129,7 +129,7 @@ final class FirstHopSet {
 
     private void replenishHops() {
         hops.removeIf(hop -> selector.isOutgrown(hop.getSampleSize()));
-        boolean drawn = hops.size() < STICKY_COUNT || !membership.isIsolated();
+        boolean drawn = true;
         while (drawn && getActiveHops().size() < STICKY_COUNT) {
             drawn = drawHop();
         }
@@ -147,6 +147,9 @@ final class FirstHopSet {
     }
 
     private boolean evictStandby() {
+        if (membership.isIsolated()) {
+            return false;
+        }
         for (int index = STICKY_COUNT; index < hops.size(); index++) {
             if (hops.get(index).getDowntimeMillis(getNowMillis()) >= MIN_STANDBY_DOWNTIME_MILLIS) {
                 hops.remove(index);
