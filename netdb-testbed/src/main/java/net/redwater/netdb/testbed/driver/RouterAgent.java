@@ -7,6 +7,7 @@ import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.plan.PlannedRouter;
+import net.redwater.netdb.testbed.plan.SetupSchedule;
 import net.redwater.netdb.testbed.scenario.DiskState;
 
 /** Executes one router's part of the plan: its start, its faults, its load and its snapshots. */
@@ -37,17 +38,22 @@ final class RouterAgent {
 
     /** Called by the driver's thread. Everything else runs on the router's. */
     void start() {
-        long delayMillis = isInitial() ? context.plan.getSetup().getRouterStartMillis(router.index()) : 0;
-        host.start(
-                machine::handleDatagram, () -> host.scheduleAt(Plan.START_MICROS + delayMillis * 1000, this::beginRun));
+        host.start(machine::handleDatagram, this::scheduleRun);
     }
 
     Metrics getMetrics() {
         return machine.getMetrics();
     }
 
-    private boolean isInitial() {
-        return router.origin() == PlannedRouter.Origin.INITIAL;
+    private void scheduleRun() {
+        SetupSchedule setup = context.plan.getSetup();
+        boolean initial = router.origin() == PlannedRouter.Origin.INITIAL;
+        long timeMicros = Plan.START_MICROS + (initial ? setup.getRouterStartMillis(router.index()) * 1000 : 0);
+        if (initial && !router.isFloodfill()) {
+            SetupPacer.scheduleStep(setup, host, timeMicros, this::beginRun);
+        } else {
+            host.scheduleAt(timeMicros, this::beginRun);
+        }
     }
 
     /** A host process that was restarted begins in mid-run, and skips the transitions that it has missed. */

@@ -71,8 +71,9 @@ public final class ScenarioDriver {
                 plan.getSetup().isFixed() ? announceTimeline(plan.getSetup().getDurationMillis()) : null;
         agents.forEach(RouterAgent::start);
         RunTimeline timeline = fixedTimeline != null ? fixedTimeline : announceTimeline(runUntilServicesSaved());
+        boolean rejoining = host.getTimeMicros() > timeline.getWarmupStartMicros();
         runPhase("setup", timeline.getWarmupStartMicros());
-        if (context.savedServiceCount.sum() < localServiceCount) {
+        if (!rejoining && context.savedServiceCount.sum() < localServiceCount) {
             progress.accept("warning: the fixed setup time is over with only " + describeSavedServices());
         }
         return timeline;

@@ -57,8 +57,8 @@ final class ServiceAgent {
 
     void start() {
         long plannedMicros = Plan.START_MICROS + context.plan.getSetup().getFirstPublishMillis(serviceIndex) * 1000;
-        long timeMicros = Math.max(plannedMicros, host.getTimeMicros());
-        host.scheduleAt(timeMicros, () -> {
+        SetupPacer.scheduleStep(context.plan.getSetup(), host, plannedMicros, () -> {
+            long timeMicros = host.getTimeMicros();
             publishRecord(timeMicros);
             scheduleRegularPublish(timeMicros, scheduleRandom.nextDouble());
         });

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.testbed.checker.HistoryChecker;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.driver.RunTimeline;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One host's share of a run. Its databases and history are in a data directory, where they outlive the process. */
 public final class HostRun {
+    // The first byte of each frame after the RunIdentity.
+    private static final int INCREMENT_FRAME = 1;
+    private static final int CPU_TIME_FRAME = 2;
+
     private final Scenario scenario;
     private final List<Long> sybilNonces;
     private final Path dataDirectory;
@@ -106,12 +112,16 @@ public final class HostRun {
                 clockAllowance.toMillis() * 1000);
     }
 
-    private static void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) {
+    private static void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) throws IOException {
         ScenarioDriver driver = new ScenarioDriver(host.getPlan(), host, NodeCustomizer.NONE, progress);
         driver.setCheckpoint(current -> saveIncrements(current, host::getExecutor, log));
         HostHistory history = driver.run().history();
         history.finish();
         saveIncrements(history, routerIndex -> Runnable::run, log);
+        log.appendFrames(List.of(new ByteWriter()
+                .writeU8(CPU_TIME_FRAME)
+                .writeLong(history.getCpuMicros())
+                .toByteArray()));
     }
 
     private static void saveIncrements(HostHistory history, IntFunction<Executor> routerThreads, FrameLog log) {
@@ -120,7 +130,12 @@ public final class HostRun {
                         recorder::exportIncrement, routerThreads.apply(recorder.getRouterIndex())))
                 .toList();
         try {
-            log.appendFrames(increments.stream().map(CompletableFuture::join).toList());
+            log.appendFrames(increments.stream()
+                    .map(increment -> new ByteWriter()
+                            .writeU8(INCREMENT_FRAME)
+                            .writeBytes(increment.join())
+                            .toByteArray())
+                    .toList());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -128,7 +143,14 @@ public final class HostRun {
 
     private static HostHistory importHistory(List<byte[]> frames) {
         HostHistory history = new HostHistory(() -> 0);
-        frames.stream().skip(1).forEach(history::importIncrement);
+        for (byte[] frame : frames.subList(1, frames.size())) {
+            ByteReader reader = new ByteReader(frame);
+            if (reader.readU8() == CPU_TIME_FRAME) {
+                history.setCpuMicros(reader.readLong());
+            } else {
+                history.importIncrement(reader.readRemainingBytes());
+            }
+        }
         return history;
     }
 }

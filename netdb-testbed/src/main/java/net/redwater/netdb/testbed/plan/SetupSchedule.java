@@ -12,13 +12,10 @@ import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 public final class SetupSchedule {
     private static final long MIN_START_RAMP_MILLIS = 500;
     private static final long MAX_START_RAMP_MILLIS = 30_000;
-    private static final long START_RAMP_MILLIS_PER_ROUTER = 6;
+    private static final long START_RAMP_MILLIS_PER_ROUTER = 8;
 
     /** Floodfills start close together: one that finds most of its peers silent assumes that it is cut off (R15). */
     private static final double FLOODFILL_RAMP_SHARE = 0.1;
-
-    /** Below 1, so that the other routers start slowly at first, while the JVM is still compiling. */
-    private static final double START_RAMP_EXPONENT = 0.7;
 
     /** Floodfills refuse requests until they have caught up (R7). */
     private static final long CATCH_UP_MILLIS = 5000;
@@ -75,7 +72,7 @@ public final class SetupSchedule {
     public long getRouterStartMillis(int routerIndex) {
         double rampShare = routerIndex < network.floodfillCount()
                 ? FLOODFILL_RAMP_SHARE * routerIndex / network.floodfillCount()
-                : StrictMath.pow((double) routerIndex / network.routerCount(), START_RAMP_EXPONENT);
+                : (double) routerIndex / network.routerCount();
         return (long) (scale * startRampMillis * rampShare);
     }
 

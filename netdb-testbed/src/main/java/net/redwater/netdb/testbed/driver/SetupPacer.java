@@ -1,0 +1,26 @@
+package net.redwater.netdb.testbed.driver;
+
+import net.redwater.netdb.testbed.plan.SetupSchedule;
+
+/**
+ * Slows the setup down while the host is overloaded. Starting more routers then would time out the running ones, whose
+ * retries add to the load. Timers are never late in the simulator, so this affects real sockets only.
+ */
+final class SetupPacer {
+    private static final long MAX_LATENESS_MICROS = 20_000;
+    private static final long MAX_POSTPONEMENT_MICROS = 10_000_000;
+
+    private SetupPacer() {}
+
+    /** Runs {@code step} at {@code timeMicros}, or later if that timer is late and the setup has no fixed length. */
+    static void scheduleStep(SetupSchedule setup, RouterHost host, long timeMicros, Runnable step) {
+        host.scheduleAt(timeMicros, () -> {
+            long nowMicros = host.getTimeMicros();
+            if (setup.isFixed() || nowMicros - timeMicros <= MAX_LATENESS_MICROS) {
+                step.run();
+            } else {
+                scheduleStep(setup, host, nowMicros + host.getRandom().nextLong(MAX_POSTPONEMENT_MICROS), step);
+            }
+        });
+    }
+}

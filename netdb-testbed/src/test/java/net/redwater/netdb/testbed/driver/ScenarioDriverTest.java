@@ -1,0 +1,103 @@
+package net.redwater.netdb.testbed.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.plan.Fault;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
+import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import org.junit.jupiter.api.Test;
+
+/** Observes in the recorded history that the driver applies each kind of event. */
+class ScenarioDriverTest {
+    @Test
+    void loadEventMultipliesBothRatesWhileItLasts() {
+        RunResult result = simulateEvents("at='10s', duration='10s', kind='load', lookup_factor=3, publish_factor=4");
+
+        assertThat(findLookups(result, 0, 10).size()).isCloseTo(500, withinPercentage(15));
+        assertThat(findLookups(result, 10, 20).size()).isCloseTo(1500, withinPercentage(15));
+        assertThat(findPublishes(result, 0, 10)).hasSize(20);
+        assertThat(findPublishes(result, 10, 20)).hasSize(80);
+        assertThat(findPublishes(result, 20, 30)).hasSize(20);
+    }
+
+    @Test
+    void retiredServiceExpiresAndPublishesAtOnceWhenItReturns() {
+        RunResult result = simulateEvents("at='0s', duration='20s', kind='retire', targets=[1]");
+        Predicate<Operation> isRetired = operation -> operation.key().equals(KeyId.ofService(0));
+
+        assertThat(findPublishes(result, 0, 20)).isNotEmpty().noneMatch(isRetired);
+        assertThat(findPublishes(result, 20, 20.001)).anyMatch(isRetired);
+        assertThat(findLookups(result, 14, 19).stream().filter(isRetired))
+                .extracting(Operation::version)
+                .containsOnly(0L);
+    }
+
+    @Test
+    void crashedAndPausedRoutersIssueNoLookupsUntilTheyReturn() {
+        RunResult result = simulateEvents(
+                "at='5s', duration='10s', kind='crash', role='floodfill', count=1, disk='old'",
+                "at='5s', duration='10s', kind='pause', role='relay', count=1");
+        List<Integer> faultyIndexes =
+                result.plan().getFaults().stream().map(Fault::routerIndex).toList();
+
+        assertThat(findLookups(result, 5, 15))
+                .extracting(Operation::routerIndex)
+                .doesNotContainAnyElementsOf(faultyIndexes);
+        assertThat(findLookups(result, 15, 30))
+                .extracting(Operation::routerIndex)
+                .containsAll(faultyIndexes);
+        assertThat(result.createReport("simulator", "stand-in").getViolationCount())
+                .isZero();
+    }
+
+    @Test
+    void joinedRouterFindsRecordsStartingFromTheSeeds() {
+        RunResult result = simulateEvents("at='10s', kind='join', role='relay', count=1");
+
+        assertThat(findLookups(result, 0, 10))
+                .extracting(Operation::routerIndex)
+                .doesNotContain(50);
+        assertThat(findLookups(result, 10, 30))
+                .filteredOn(lookup -> lookup.routerIndex() == 50)
+                .isNotEmpty()
+                .allMatch(lookup -> lookup.version() > 0);
+    }
+
+    private static RunResult simulateEvents(String... events) {
+        String eventTables = "{" + String.join("}, {", events) + "}";
+        Scenario scenario = ScenarioFile.parse("test.toml", """
+                duration = "30s"
+                network = { routers = 50, floodfills = 20, services = 20, link_rtt_ms = [5, 20] }
+                load = { lookups_per_second = 50, republish_interval = "10s" }
+                event = [%s]
+                """.formatted(eventTables));
+        return ScenarioSimulation.run(scenario).run();
+    }
+
+    private static List<Operation> findLookups(RunResult result, double fromSecond, double untilSecond) {
+        List<Operation> lookups = new ArrayList<>();
+        result.history().getRecorders().forEach(recorder -> recorder.forEachLookup(lookups::add));
+        return filterOperations(result, lookups, fromSecond, untilSecond);
+    }
+
+    private static List<Operation> findPublishes(RunResult result, double fromSecond, double untilSecond) {
+        return filterOperations(result, result.history().getPublishes().publishes(), fromSecond, untilSecond);
+    }
+
+    private static List<Operation> filterOperations(
+            RunResult result, List<Operation> operations, double fromSecond, double untilSecond) {
+        return operations.stream()
+                .filter(operation -> {
+                    double second = (operation.scheduledMicros() - result.measuredStartMicros()) / 1e6;
+                    return operation.key().kind() == KeyId.Kind.SERVICE && second >= fromSecond && second < untilSecond;
+                })
+                .toList();
+    }
+}
