@@ -71,10 +71,7 @@ final class TunnelMonitor {
     void expectAnswer() {
         if (!awaitingAnswer) {
             awaitingAnswer = true;
-            setDeadline(getNowMillis()
-                    + roundTrip.getUpperBoundMillis()
-                    + TunnelLimits.RECEIPT_DELAY_MILLIS
-                    + ANSWER_MARGIN_MILLIS);
+            setDeadline(getNowMillis() + getAnswerTimeoutMillis());
         }
     }
 
@@ -90,8 +87,10 @@ final class TunnelMonitor {
 
     void recordProbeEcho() {
         // With several probes in flight, it is unknown which one this echo answers.
-        if (unansweredProbeCount == 1) {
-            roundTrip.addSample(getNowMillis() - lastProbeMillis);
+        // A late echo causes a second probe unless this router was paused, in which case it measures the pause.
+        long sampleMillis = getNowMillis() - lastProbeMillis;
+        if (unansweredProbeCount == 1 && sampleMillis <= getAnswerTimeoutMillis() + FAILURE_MARGIN_MILLIS) {
+            roundTrip.addSample(sampleMillis);
         }
         unansweredProbeCount = 0;
     }
@@ -140,6 +139,10 @@ final class TunnelMonitor {
             missedProbeReported = true;
             listener.handleMissedProbe();
         }
+    }
+
+    private long getAnswerTimeoutMillis() {
+        return roundTrip.getUpperBoundMillis() + TunnelLimits.RECEIPT_DELAY_MILLIS + ANSWER_MARGIN_MILLIS;
     }
 
     private void sendProbe(boolean fullSize) {

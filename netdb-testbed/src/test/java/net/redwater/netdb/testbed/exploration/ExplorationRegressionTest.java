@@ -4,10 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
@@ -57,5 +66,42 @@ class ExplorationRegressionTest {
                 .hasSize(24)
                 .extracting(OperationResult::getStatus)
                 .doesNotContain(OperationResult.Status.SAVED);
+    }
+
+    @Test
+    void pauseDuringAProbeDoesNotInflateTheRoundTripEstimateThatTimesHedges() {
+        List<TunnelPool> pools = new ArrayList<>();
+        SimulatedNetwork network =
+                SimulatedNetwork.builder().customizer(collectPools(pools)).start();
+        List<SimulatedRouter> clients = Stream.generate(
+                        () -> network.addRouter(Reachability.FIREWALLED, FloodfillMode.OFF))
+                .limit(40)
+                .toList();
+        clients.forEach(SimulatedRouter::start);
+        // Idle tunnels are first probed after 18 to 28 s, so some of the 160 have a probe in flight.
+        network.advanceTime(25_000);
+
+        clients.forEach(client -> client.setPaused(true));
+        network.advanceTime(15_000);
+        clients.forEach(client -> client.setPaused(false));
+
+        assertThat(pools.stream().flatMap(pool -> pool.getTunnels().stream()).map(Tunnel::getRoundTripMillis))
+                .hasSizeGreaterThan(160)
+                .allMatch(roundTripMillis -> roundTripMillis < 1000);
+    }
+
+    private static NodeCustomizer collectPools(List<TunnelPool> pools) {
+        return new NodeCustomizer() {
+            @Override
+            public Interceptors createInterceptors(int routerIndex, Environment environment) {
+                return new Interceptors() {
+                    @Override
+                    public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
+                        pools.add(pool);
+                        return pool;
+                    }
+                };
+            }
+        };
     }
 }
