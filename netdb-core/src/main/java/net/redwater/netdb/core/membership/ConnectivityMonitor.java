@@ -15,7 +15,11 @@ final class ConnectivityMonitor {
     private static final long MIN_CENSUS_INTERVAL_MILLIS = 5000;
     private static final long ISOLATED_CENSUS_INTERVAL_MILLIS = 15_000;
     private static final long RECOVERY_PROBE_INTERVAL_MILLIS = 500;
-    private static final int RECOVERY_PEER_COUNT = 2;
+    /**
+     * An isolation may be an overloaded host, which more probes would keep overloaded. After this many probes in one
+     * isolation, recovery probes one peer at a time instead of two, and censuses keep their minimum interval.
+     */
+    private static final int EAGER_PROBE_COUNT = 160;
 
     private final MembershipContext context;
     private final LocalRoster local;
@@ -24,9 +28,11 @@ final class ConnectivityMonitor {
     private List<Contact> silentPeers = List.of();
     private boolean isolated;
     private long censusMillis;
+    private long recoveryCensusMillis;
     private long contactMillis;
     private boolean heartbeatExpected;
     private int successCount;
+    private long recoveryProbeCount;
     private Cancellable recoveryTimer = Cancellable.NONE;
 
     ConnectivityMonitor(MembershipContext context, LocalRoster local, Prober prober, Runnable changeListener) {
@@ -35,6 +41,7 @@ final class ConnectivityMonitor {
         this.prober = prober;
         this.changeListener = changeListener;
         censusMillis = context.getMonotonicMillis() - MIN_CENSUS_INTERVAL_MILLIS;
+        recoveryCensusMillis = censusMillis;
     }
 
     /** On a floodfill this is true from the first instant after a pause, before any timer has run. */
@@ -57,8 +64,17 @@ final class ConnectivityMonitor {
 
     /** Takes a census, unless one was taken recently or the router is already known to be isolated. */
     void checkConnectivity() {
-        if (!isolated && context.getMonotonicMillis() - censusMillis >= MIN_CENSUS_INTERVAL_MILLIS) {
+        if (!isolated && hasCensusIntervalPassed(censusMillis)) {
             takeCensus();
+        }
+    }
+
+    /** Takes a census at once, unless replies to earlier heartbeats are still arriving, as on a slow link. */
+    void handleLateReplies() {
+        if (!isolated && context.getMonotonicMillis() - contactMillis > Heartbeat.INTERVAL_MILLIS) {
+            takeCensus();
+        } else {
+            checkConnectivity();
         }
     }
 
@@ -79,6 +95,7 @@ final class ConnectivityMonitor {
         if (silentPeers.isEmpty()) {
             silentPeers = sample.peers();
         }
+        recoveryProbeCount += sample.peers().size();
         int initialSuccessCount = successCount;
         prober.probe(sample.peers(), sample.getMajorityCount(), replies -> {
             if (replies.size() >= sample.getMajorityCount()) {
@@ -94,6 +111,10 @@ final class ConnectivityMonitor {
         });
     }
 
+    private boolean hasCensusIntervalPassed(long sinceMillis) {
+        return context.getMonotonicMillis() - sinceMillis >= MIN_CENSUS_INTERVAL_MILLIS;
+    }
+
     private boolean isContactOverdue() {
         return heartbeatExpected && context.getMonotonicMillis() - contactMillis > MAX_SILENCE_MILLIS;
     }
@@ -103,6 +124,7 @@ final class ConnectivityMonitor {
             return;
         }
         isolated = nowIsolated;
+        recoveryProbeCount = 0;
         recoveryTimer.cancel();
         if (isolated) {
             context.incrementCounter(
@@ -118,8 +140,12 @@ final class ConnectivityMonitor {
             takeCensus();
             return;
         }
-        prober.probe(context.sample(silentPeers, RECOVERY_PEER_COUNT), 1, replies -> {
-            if (isolated && !replies.isEmpty()) {
+        boolean eager = recoveryProbeCount < EAGER_PROBE_COUNT;
+        List<Contact> peers = context.sample(silentPeers, eager ? 2 : 1);
+        recoveryProbeCount += peers.size();
+        prober.probe(peers, 1, replies -> {
+            if (isolated && !replies.isEmpty() && (eager || hasCensusIntervalPassed(recoveryCensusMillis))) {
+                recoveryCensusMillis = context.getMonotonicMillis();
                 silentPeers = removeResponders(silentPeers, replies);
                 takeCensus();
             }

@@ -57,10 +57,10 @@ final class Heartbeat {
             return;
         }
         if (local.getTable().size() <= 2 * ESCALATION_PEER_COUNT) {
-            connectivity.takeCensus();
+            connectivity.handleLateReplies();
             return;
         }
-        Cancellable census = context.schedule(ESCALATION_DELAY_MILLIS, connectivity::takeCensus);
+        Cancellable census = context.schedule(ESCALATION_DELAY_MILLIS, connectivity::handleLateReplies);
         prober.probe(sample.peers(), sample.getMajorityCount(), replies -> {
             if (replies.size() >= sample.getMajorityCount()) {
                 census.cancel();

@@ -49,6 +49,10 @@ final class LocalRoster {
     void load() {
         store.load(MembershipStore.RowKind.ROSTER, bytes -> context.cache().decodeRoster(context.getCrypto(), bytes))
                 .forEach(roster -> initialize(roster, Origin.DISK));
+        // Otherwise floodfills that restart before the first change would vote for the founders alone.
+        if (origin == Origin.IMPORT && getRoster().findMember(context.getOwnPosition()) != null) {
+            save();
+        }
     }
 
     Roster getRoster() {
@@ -118,8 +122,12 @@ final class LocalRoster {
         context.schedule(delayMillis, () -> {
             saveScheduled = false;
             if (origin != Origin.PARTIAL_IMPORT) {
-                store.put(MembershipStore.RowKind.ROSTER, 0, getRoster().encode());
+                save();
             }
         });
+    }
+
+    private void save() {
+        store.put(MembershipStore.RowKind.ROSTER, 0, getRoster().encode());
     }
 }

@@ -22,10 +22,10 @@ final class RosterRefresher {
     /** A router that is not ready prefers a new attempt to waiting for peers that may not have started yet. */
     private static final int SHORT_TIMEOUT_MILLIS = 900;
 
-    /** Every fifth attempt waits as long as possible, for the sake of slow links. */
-    private static final int LONG_ATTEMPT_PERIOD = 5;
+    /** After the fast retries, attempts are rare and wait as long as possible: the cause may be overload or a slow link. */
+    private static final int FAST_RETRY_COUNT = 2;
 
-    private static final int FAST_RETRY_COUNT = 12;
+    private static final int STARTUP_FAST_RETRY_COUNT = 8;
     private static final long FAST_RETRY_MILLIS = 100;
     private static final long SLOW_RETRY_MILLIS = 5000;
 
@@ -103,9 +103,12 @@ final class RosterRefresher {
         if (local.isFresh()) {
             return TIMEOUT_MILLIS;
         }
-        return (failureCount + 1) % LONG_ATTEMPT_PERIOD == 0 && failureCount > FAST_RETRY_COUNT
-                ? Request.MAX_TIMEOUT_MILLIS
-                : SHORT_TIMEOUT_MILLIS;
+        return isBackingOff() ? Request.MAX_TIMEOUT_MILLIS : SHORT_TIMEOUT_MILLIS;
+    }
+
+    private boolean isBackingOff() {
+        return failureCount
+                > (local.getOrigin() == LocalRoster.Origin.POLL ? FAST_RETRY_COUNT : STARTUP_FAST_RETRY_COUNT);
     }
 
     /**
@@ -131,7 +134,7 @@ final class RosterRefresher {
 
     private long getDelayMillis(RosterPoll.Result result) {
         RandomGenerator random = context.environment().random();
-        if (failureCount > FAST_RETRY_COUNT) {
+        if (isBackingOff()) {
             return random.nextLong(SLOW_RETRY_MILLIS / 2, SLOW_RETRY_MILLIS);
         }
         if (failureCount > 0) {

@@ -178,6 +178,20 @@ class BootstrapTest {
     }
 
     @Test
+    void floodfillKeepsAnImportedTableAcrossARestart() {
+        MembershipCluster cluster = new MembershipCluster(3);
+        List<Floodfill> floodfills = new ArrayList<>(cluster.getDefinition().founders());
+        floodfills.addAll(cluster.createUnreachableFloodfills(5));
+        MembershipRouter router = cluster.getRouter(0);
+        router.start(membership -> membership.importTable(FloodfillTable.of(floodfills), true));
+        cluster.advanceTime(100);
+
+        router.crash();
+
+        assertThat(router.start().getFloodfills()).containsExactlyInAnyOrderElementsOf(floodfills);
+    }
+
+    @Test
     void routerWithCorruptStoredStateStartsFromTheSeeds() {
         MembershipCluster cluster = MembershipCluster.start(5, 0);
         cluster.getRouter(4).crash();

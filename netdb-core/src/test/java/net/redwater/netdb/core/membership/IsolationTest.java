@@ -2,7 +2,9 @@ package net.redwater.netdb.core.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SplittableRandom;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +87,27 @@ class IsolationTest {
             assertThat(router.getIsolationEndCount()).isZero();
         });
         cluster.waitForAgreement(90, 0);
+    }
+
+    @Test
+    void plainRouterBacksOffWhileMostRepliesAreTooLate() {
+        MembershipCluster cluster = MembershipCluster.start(40, 1);
+        Endpoint endpoint = cluster.getRouter(40).getHost().getEndpoint();
+        SplittableRandom random = new SplittableRandom(1);
+        cluster.getNetwork()
+                .setDelayFunction(
+                        datagram -> datagram.destination().equals(endpoint) ? random.nextInt(1700, 3500) : 10);
+        cluster.advanceTime(90_000);
+
+        cluster.advanceTime(60_000);
+
+        // Retransmissions repeat their bytes and cost no key agreement.
+        long queryCount = cluster.getNetwork().getCapturedDatagrams().stream()
+                .filter(datagram -> datagram.source().equals(endpoint))
+                .map(datagram -> ByteBuffer.wrap(datagram.bytes()))
+                .distinct()
+                .count();
+        assertThat(queryCount / 60).isBetween(1L, 10L);
     }
 
     @Test

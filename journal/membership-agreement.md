@@ -1,0 +1,49 @@
+# Agreeing on the floodfill table
+
+Every router needs the same 2,500 floodfills within 60 s, with no authority, at a few hundred bytes a second. A simulation of
+60,000 routers also needs them to hold few *distinct* tables, because it shares equal ones.
+
+## Options that were only reasoned about
+
+| Option | Why not |
+|---|---|
+| A change log with sequence numbers | Without a leader, no two floodfills have the same order. |
+| A majority over whole-table digests | Under churn and clock skew, often no three of five voters match. We vote per entry. |
+| An XOR of entry hashes as the digest | It updates in constant time, but it is linear: a seed could solve for another table with the same digest. |
+| Pages by index, or by position prefix | One removal shifts every later index page. Ground positions overflow a prefix page. Content-defined boundaries have neither fault. |
+| Applying each change on arrival | Every subset of the changes in flight becomes some router's table. We batch them in 10 s slots. |
+
+## Measurements
+
+Membership and exchange only, in virtual time on the tests' `MembershipCluster`, driven by a throwaway program, one run each:
+2,500 floodfills, 5,000 plain routers, 20 to 200 ms links, 0.5% loss, 0.5% of the floodfills replaced per minute, clocks off by up to
+20 s, and 250 floodfills crashed at 360 s. Traffic is sent plus received by a plain router, with IP and UDP headers. Tables are
+the distinct write tables of all routers.
+
+| Version | B/s, third minute | Tables at 180 s | B/s, 420 to 480 s | Tables at 480 s | Heap at 480 s |
+|---|---|---|---|---|---|
+| Slots by the local clock | 363 | 512 | not run | | |
+| Slots by the peers' median clock | 183 | 177 | 1,362 | 17,949 | 1,456 MB |
+| The same with clocks off by only 1 s | 185 | 108 | 1,283 | 8,219 | 896 MB |
+| More time for mass departures (current) | 154 | 91 | 715 | 177 | 338 MB |
+
+- **Wrong guess: slots by the local clock are enough.** Fast clocks reached a removal's slot before their own 30 s of probes were over.
+  A test also found fast readers using a table that slow writers did not know yet, for 8 of 9 seeds. The slot clock, with a listing
+  lead of 60 s instead of 50, passes 8 of 8. It makes a return take 75 to 85 s.
+- **Wrong guess: skew caused the 17,949 tables.** The run with 1 s of skew had half as many. By calculation, with 128 reports a
+  message the last of 250 arrive after 40 s, too late for their slot. The last row has three changes that were not measured apart:
+  255 reports a message, one more slot per 100 silent members, and a margin for the slot clock's error.
+
+In the current version no running router was ever unready or isolated in those 540 s. 112 new routers were ready in 0.8 s at the
+median and 1.6 s at worst. Without churn a plain router has 45 B/s. Floodfills and candidates send each other 1.0 KB/s per
+floodfill, and up to 6.5 KB/s after the crash.
+
+Of 1,080,000 sampled (writer, reader, key) triples, 28 had no write table whose live closest members were all in the reader's
+group; 23 were in the minute of the mass removal. The likely cause, not confirmed, is a reader that still lists a dead floodfill when
+a new one of the same group activates. That case is safe: both sides have 5 of the reader's 7 live members, so they share 3.
+
+## A hole that a test exposed
+
+A poll stopped downloading once under 5% of the entries were undecided. With one lying seed and two honest ones in different
+slots, the liar could keep 5% of the floodfills out of a new router's first table. An undecided entry now needs at least two
+known opponents. Otherwise the router downloads more rosters, and then asks the floodfills themselves.
