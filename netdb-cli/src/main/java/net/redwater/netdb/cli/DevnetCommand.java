@@ -53,6 +53,9 @@ final class DevnetCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         DevnetLayout layout = createLayout();
+        if (Files.isRegularFile(directory)) {
+            throw new IllegalArgumentException("--dir " + directory + " is a file, expected a directory");
+        }
         Path manifestFile = Files.createDirectories(layout.directory()).resolve("devnet.json");
         try (ShutdownScope scope = new ShutdownScope()) {
             scope.openResource(new DataDirectory(layout.directory())::acquireLock);

@@ -24,8 +24,12 @@ final class ErrorReporter {
     static int reportUsageError(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
         printError(command, List.of(arguments), "REJECTED", describeException(exception));
-        UnmatchedArgumentException.printSuggestions(exception, command.getErr());
-        command.getErr().println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+        boolean suggested = UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+        if (suggested || command.getSubcommands().isEmpty()) {
+            command.getErr().println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+        } else {
+            command.usage(command.getErr());
+        }
         return ExitCodes.BAD_INPUT;
     }
 

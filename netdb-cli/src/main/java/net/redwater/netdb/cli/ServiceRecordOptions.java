@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 
 /** Mixin with the options that describe a service and its record. */
 final class ServiceRecordOptions {
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
     private static final Pattern ENTRY_POINT_SYNTAX = Pattern.compile("([^:]*):(-?[0-9]{1,18})");
 
     @Option(
@@ -67,6 +68,14 @@ final class ServiceRecordOptions {
     }
 
     JsonNode toRequest() throws IOException {
+        if (Files.exists(keyFile) && !Files.isRegularFile(keyFile)) {
+            throw new IllegalArgumentException("--key " + keyFile + " is not a regular file");
+        }
+        // The JVM replaces argument bytes that the locale cannot decode, and the record would be published damaged.
+        if (options.toString().indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw new IllegalArgumentException(
+                    "--option has characters that this locale cannot decode; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+        }
         return createRequest(keyFile, new ServiceRecord(entryPoints, options));
     }
 }

@@ -94,6 +94,23 @@ final class NetdbCommandTest {
     }
 
     @Test
+    void refusesOptionThatLocaleCouldNotDecode() {
+        runCommand(
+                        "publish",
+                        "--data-dir",
+                        directory,
+                        "--key=unused",
+                        "--option=name=caf\uFFFD",
+                        "--entry-point=" + TestService.GATEWAY + ":1")
+                .assertBadInput("--option", "UTF-8");
+    }
+
+    @Test
+    void listsCommandsIfNoneIsGiven() {
+        runCommand().assertBadInput("Commands:", "lookup");
+    }
+
+    @Test
     void stoppedRouterIsUnavailable() throws IOException {
         runCommand(
                         "init",
