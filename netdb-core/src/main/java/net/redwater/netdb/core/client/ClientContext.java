@@ -11,7 +11,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 
-/** What the operations of one identity work with. Its tunnels and budgets are its own; the rest is read-only. */
+/** What the operations of one identity work with. Its tunnels, budgets and hot keys are its own; the rest is read-only. */
 record ClientContext(
         Environment environment,
         NetworkDefinition network,
@@ -19,7 +19,8 @@ record ClientContext(
         RecordValidator validator,
         TunnelPool tunnels,
         RetryBudget retryBudget,
-        WorkBudget workBudget) {
+        WorkBudget workBudget,
+        HotKeys hotKeys) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
     }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -39,6 +40,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private final RoutingKey routingKey;
     private final ReplicaStates states = new ReplicaStates();
     private final ReadTally tally;
+    private final ProxyAttempts proxyAttempts;
     private final AttemptScheduler scheduler;
     private final long startMillis;
     private Cancellable saveTimer = Cancellable.NONE;
@@ -64,6 +66,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
                         target.getKey(),
                         environment.clock().getWallTimeMillis());
         tally = new ReadTally(context, target.getKey(), states);
+        proxyAttempts = new ProxyAttempts(context, target.getKey(), routingKey, states, tally);
         scheduler = new AttemptScheduler(context, this);
         startMillis = context.getMonotonicMillis();
     }
@@ -74,34 +77,50 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     @Override
     public @Nullable Request createRequest(Attempt attempt) {
-        return attempt.index() == 0
-                ? createFirstRequest(attempt, getGroups())
-                : createRetryRequest(attempt, getGroups());
+        ReplicaGroups groups = getGroups();
+        Request proxyRequest = proxyAttempts.createRequest(attempt, groups);
+        if (proxyRequest != null) {
+            return proxyRequest;
+        }
+        return attempt.index() == 0 ? createFirstRequest(attempt, groups) : createRetryRequest(attempt, groups);
     }
 
     @Override
     public long getHedgeDelayMillis(Attempt attempt) {
-        return Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 4);
+        return proxyAttempts.containsAttempt(attempt)
+                ? proxyAttempts.getHedgeDelayMillis(attempt)
+                : Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 4);
     }
 
     @Override
     public long handleResponse(Attempt attempt, Request request, Response response) {
-        tally.recordResponse(attempt, request, response);
-        if (finishIfComplete(false)) {
+        ReplicaGroups groups = getGroups();
+        if (proxyAttempts.containsAttempt(attempt)) {
+            proxyAttempts.recordResponse(attempt, request, response, groups);
+        } else {
+            tally.recordResponse(attempt, request, response);
+            proxyAttempts.observeDirectResponse(attempt, response, groups);
+        }
+        if (finishIfComplete(groups, false)) {
             return 0;
         }
+        if (proxyAttempts.hasFreeAttempts()) {
+            return proxyAttempts.getRetryDelayMillis();
+        }
         // The first retry brings in the replicas that were not asked, whatever the retry_after of a few says.
-        return attempt.index() == 0 && !states.areOverloaded(getGroups()) ? 0 : states.getRetryDelayMillis();
+        return attempt.index() == 0 && !states.areOverloaded(groups) ? 0 : states.getRetryDelayMillis();
     }
 
     @Override
     public Optional<OperationResult> findOverloadResult() {
-        return states.areOverloaded(getGroups()) ? states.findBusyResult() : Optional.empty();
+        return !proxyAttempts.hasFreeAttempts() && states.areOverloaded(getGroups())
+                ? states.findBusyResult()
+                : Optional.empty();
     }
 
     @Override
     public void handleTimeout() {
-        if (finishIfComplete(true)) {
+        if (finishIfComplete(getGroups(), true)) {
             return;
         }
         finish(
@@ -185,8 +204,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 : new Request(queries, rules, attachmentLimit, null, false, (int) timeoutMillis);
     }
 
-    private boolean finishIfComplete(boolean timedOut) {
-        ReadTally.Verdict verdict = tally.getVerdict(getGroups(), timedOut);
+    private boolean finishIfComplete(ReplicaGroups groups, boolean timedOut) {
+        ReadTally.Verdict verdict = tally.getVerdict(groups, timedOut);
         if (verdict == ReadTally.Verdict.INCOMPLETE) {
             return false;
         }
@@ -197,6 +216,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (rolledBack && seenVersion.isLive(context.environment().clock())) {
             return false; // An earlier lookup saw a store in progress, which a retry will find on more replicas.
         }
+        proxyAttempts.recordResult(confirmed);
         if (rolledBack || record == null) {
             finish(new OperationResult.NotFound(confirmed));
             return true;

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.List;
+import java.util.Map;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -65,6 +66,26 @@ final class ReadTally {
                 }
             }
         }
+    }
+
+    /**
+     * Counts {@code answers}, whose signatures are verified, as the replicas' own replies. Returns false, and counts
+     * nothing, if there are none or {@code record} does not back them all. That is the proxy's fault, not theirs (R14).
+     */
+    boolean recordAttestedAnswers(Attempt attempt, Map<Contact, DirectoryReply.Answer> answers, byte[] record) {
+        if (answers.isEmpty()) {
+            return false;
+        }
+        try {
+            for (DirectoryReply.Answer answer : answers.values()) {
+                backClaim(answer, record);
+            }
+        } catch (InvalidRecordException exception) {
+            return false;
+        }
+        responseCount++;
+        answers.forEach((replica, answer) -> states.getState(replica).recordReply(attempt, answer));
+        return true;
     }
 
     /** Returns the version that {@code replica} claims, if no signed record at least as new has arrived (R1). */
@@ -140,19 +161,26 @@ final class ReadTally {
     }
 
     private void verifyClaim(Contact replica, DirectoryReply reply, byte[] attachment) {
-        if (!(reply instanceof DirectoryReply.Answer claim) || !claim.stamp().isNewerThan(getNewestStamp())) {
-            return;
-        }
         try {
-            SignedRecord record = context.validateAttachment(key, attachment);
-            if (record.getStamp().isNewerThan(getNewestStamp())) {
-                newestRecord = record;
-            }
-            if (claim.stamp().isNewerThan(record.getStamp())) {
-                throw new InvalidRecordException(RejectionReason.WRONG_KEY);
+            if (reply instanceof DirectoryReply.Answer claim) {
+                backClaim(claim, attachment);
             }
         } catch (InvalidRecordException exception) {
             states.getState(replica).reply = new DirectoryReply.Rejected(exception.getReason());
+        }
+    }
+
+    /** Makes the newest record at least as new as {@code claim}, taking it from {@code attachment} if necessary. */
+    private void backClaim(DirectoryReply.Answer claim, byte[] attachment) throws InvalidRecordException {
+        if (!claim.stamp().isNewerThan(getNewestStamp())) {
+            return;
+        }
+        SignedRecord record = context.validateAttachment(key, attachment);
+        if (record.getStamp().isNewerThan(getNewestStamp())) {
+            newestRecord = record;
+        }
+        if (claim.stamp().isNewerThan(record.getStamp())) {
+            throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
     }
 }

@@ -63,6 +63,21 @@ final class ReplicaState {
         return isBusy() || reply instanceof DirectoryReply.NotReady;
     }
 
+    /** Returns whether the reply suggests asking proxies. A replica that is swamped can afford no more than BUSY. */
+    boolean isReferring() {
+        return isBusy() || (reply instanceof DirectoryReply.Answer answer && answer.referral());
+    }
+
+    /** Keeps {@code newReply}, unless the reply to a later attempt has overtaken it. */
+    void recordReply(Attempt attempt, DirectoryReply newReply) {
+        if (reply == null
+                || attempt.startMillis() >= attemptStartMillis
+                || (isBusy() && newReply instanceof DirectoryReply.Answer)) {
+            reply = newReply;
+            attemptStartMillis = attempt.startMillis();
+        }
+    }
+
     boolean isBusy() {
         return reply instanceof DirectoryReply.Busy;
     }

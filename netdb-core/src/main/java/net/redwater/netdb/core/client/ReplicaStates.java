@@ -32,10 +32,7 @@ final class ReplicaStates {
     void recordResponse(Attempt attempt, Request request, Response response) {
         for (Response.Reply reply : response.replies()) {
             ReplicaState state = getState(reply.floodfill());
-            if (state.reply == null || attempt.startMillis() >= state.attemptStartMillis) {
-                state.reply = DirectoryReply.decode(reply.payload());
-                state.attemptStartMillis = attempt.startMillis();
-            }
+            state.recordReply(attempt, DirectoryReply.decode(reply.payload()));
             if (state.isRefusing()) {
                 state.clearMisses();
             }
@@ -76,6 +73,25 @@ final class ReplicaStates {
         return Stream.of(groups.closest(), groups.senior())
                 .allMatch(group -> new Quorum(group, ReplicaGroups.getMaxFaultCount(group) + 1)
                         .isMet(member -> getState(member).isBusy()));
+    }
+
+    /** Returns whether more replicas refer to proxies than may be hostile, among them a witness, which no Sybil is. */
+    boolean areReferring(ReplicaGroups groups) {
+        return countReferrals() > ReplicaGroups.getMaxFaultCount(groups.closest())
+                && groups.getWitnesses().stream()
+                        .anyMatch(witness -> getState(witness).isReferring());
+    }
+
+    int countReferrals() {
+        int count = 0;
+        for (ReplicaState state : states.values()) {
+            count += state.isReferring() ? 1 : 0;
+        }
+        return count;
+    }
+
+    boolean hasAnyReply() {
+        return states.values().stream().anyMatch(state -> state.reply != null);
     }
 
     boolean hasPrice(int priceBits) {

@@ -14,8 +14,11 @@ public sealed interface DirectoryReply {
             ByteReader reader = new ByteReader(payload);
             int code = reader.readU8();
             DirectoryReply reply = switch (code) {
-                case Answer.CODE -> new Answer(VersionStamp.read(reader), false);
-                case Answer.PROVISIONAL_CODE -> new Answer(VersionStamp.read(reader), true);
+                case Answer.CODE, Answer.PROVISIONAL_CODE ->
+                    new Answer(
+                            VersionStamp.read(reader),
+                            code == Answer.PROVISIONAL_CODE,
+                            reader.getRemaining() > 0 && reader.readBoolean());
                 case Stored.CODE -> new Stored();
                 case NotReady.CODE -> new NotReady();
                 case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
@@ -33,16 +36,24 @@ public sealed interface DirectoryReply {
 
     /**
      * The newest version that the replica holds durably, or {@link VersionStamp#NONE}. It is {@code provisional} if the
-     * replica caught up without a full quorum or may be cut off; such answers never make a confirmed result.
+     * replica caught up without a full quorum or may be cut off; such answers never make a confirmed result. With
+     * {@code referral}, the key is over its fair share, and the client should ask proxies from now on.
      */
-    record Answer(VersionStamp stamp, boolean provisional) implements DirectoryReply {
+    record Answer(VersionStamp stamp, boolean provisional, boolean referral) implements DirectoryReply {
         private static final int CODE = 1;
         private static final int PROVISIONAL_CODE = 2;
+
+        public Answer(VersionStamp stamp, boolean provisional) {
+            this(stamp, provisional, false);
+        }
 
         @Override
         public byte[] encode() {
             ByteWriter writer = new ByteWriter(1 + VersionStamp.BYTES).writeU8(provisional ? PROVISIONAL_CODE : CODE);
             stamp.write(writer);
+            if (referral) {
+                writer.writeBoolean(true);
+            }
             return writer.toByteArray();
         }
     }

@@ -115,7 +115,7 @@ final class FanOut implements Cancellable {
         if (uploads != null) {
             // This reply waited for a flood and a disk write, so it is no sample of the round trip.
             uploads.removeRequest(query.targetIndex());
-        } else {
+        } else if (!reply.deferred()) {
             dispatcher.getDelayEstimator().addSample(environment.clock().getMonotonicMillis() - query.sentAtMillis());
         }
         advanceState();

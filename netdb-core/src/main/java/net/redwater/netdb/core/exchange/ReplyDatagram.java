@@ -3,23 +3,33 @@ package net.redwater.netdb.core.exchange;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 
-/** A REPLY. The flags are cleartext, because the fan-out acts on them. {@code nonce} is also the address token. */
-record ReplyDatagram(int queryId, boolean refused, boolean hasAttachment, long nonce, byte[] ciphertext) {
+/**
+ * A REPLY. The flags are cleartext, because the fan-out acts on them. {@code nonce} is also the address token. A
+ * {@code deferred} reply waited at the target, for a batch or a disk write, so it is no sample of the round trip.
+ */
+record ReplyDatagram(
+        int queryId, boolean refused, boolean hasAttachment, boolean deferred, long nonce, byte[] ciphertext) {
     static final int HEADER_BYTES = 1 + Integer.BYTES + 1 + Long.BYTES;
 
     private static final int REFUSED_FLAG = 1;
     private static final int HAS_ATTACHMENT_FLAG = 2;
+    private static final int DEFERRED_FLAG = 4;
 
     static ReplyDatagram decode(byte[] datagram) {
         ByteReader reader = new ByteReader(datagram).skip(1);
         int queryId = (int) reader.readU32();
-        // The bound excludes a refusal with an attachment.
-        int flags = reader.readBoundedU8("reply flags", HAS_ATTACHMENT_FLAG);
+        int flags = reader.readU8();
+        int variant = flags & ~DEFERRED_FLAG;
+        if (variant > HAS_ATTACHMENT_FLAG) {
+            throw new MalformedMessageException("reply flags are " + flags + ", expected 0 to 2 or 4 to 6");
+        }
         return new ReplyDatagram(
                 queryId,
-                flags == REFUSED_FLAG,
-                flags == HAS_ATTACHMENT_FLAG,
+                variant == REFUSED_FLAG,
+                variant == HAS_ATTACHMENT_FLAG,
+                flags != variant,
                 reader.readLong(),
                 reader.readRemainingBytes());
     }
@@ -28,7 +38,9 @@ record ReplyDatagram(int queryId, boolean refused, boolean hasAttachment, long n
         return new ByteWriter(HEADER_BYTES + ciphertext.length)
                 .writeU8(DatagramType.REPLY.getCode())
                 .writeU32(Integer.toUnsignedLong(queryId))
-                .writeU8((refused ? REFUSED_FLAG : 0) | (hasAttachment ? HAS_ATTACHMENT_FLAG : 0))
+                .writeU8((refused ? REFUSED_FLAG : 0)
+                        | (hasAttachment ? HAS_ATTACHMENT_FLAG : 0)
+                        | (deferred ? DEFERRED_FLAG : 0))
                 .writeLong(nonce)
                 .writeBytes(ciphertext)
                 .toByteArray();

@@ -19,6 +19,7 @@ final class ServedQuery implements IncomingRequest {
     private final Endpoint source;
     private final int queryId;
     private final double rank;
+    private final long receivedAtMillis;
     private final RequestType type;
     private final int maxReplyPayloadBytes;
     private final QueryPlaintext plaintext;
@@ -51,6 +52,7 @@ final class ServedQuery implements IncomingRequest {
         this.memoryAccount = memoryAccount;
         queryId = query.queryId();
         rank = query.getRank();
+        receivedAtMillis = environment.clock().getMonotonicMillis();
         maxReplyPayloadBytes = query.getMaxReplyPayloadBytes();
         plaintext = QueryPlaintext.decode(handshake.output());
         type = RequestType.of(plaintext.payload());
@@ -148,7 +150,9 @@ final class ServedQuery implements IncomingRequest {
             return;
         }
         byte[] ciphertext = cipher.sealReply(environment.crypto(), token, payload);
-        replyDatagram = new ReplyDatagram(queryId, refused, offeredAttachment != null, token, ciphertext).encode();
+        boolean deferred = environment.clock().getMonotonicMillis() > receivedAtMillis;
+        replyDatagram =
+                new ReplyDatagram(queryId, refused, offeredAttachment != null, deferred, token, ciphertext).encode();
         attachment = offeredAttachment;
         this.refused = refused;
         pendingUpload = null;

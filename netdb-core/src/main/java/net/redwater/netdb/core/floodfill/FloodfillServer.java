@@ -3,13 +3,16 @@ package net.redwater.netdb.core.floodfill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.ProxyServer;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
-import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.overload.TrafficClass;
+import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -21,12 +24,18 @@ import org.jspecify.annotations.Nullable;
 /** A router's floodfill role. It costs nothing, and refuses every request, until the router has been in a table. */
 public final class FloodfillServer implements RequestHandler {
     /** The request types for which this server is to be registered. */
-    public static final List<RequestType> REQUEST_TYPES =
-            List.of(RequestType.LOOKUP, RequestType.STORE, RequestType.FLOOD, RequestType.RECONCILE, RequestType.FETCH);
+    public static final List<RequestType> REQUEST_TYPES = List.of(
+            RequestType.LOOKUP,
+            RequestType.STORE,
+            RequestType.FLOOD,
+            RequestType.RECONCILE,
+            RequestType.FETCH,
+            RequestType.ATTEST,
+            RequestType.PROXY);
 
     private final Environment environment;
     private final NetworkDefinition network;
-    private final RecordKey routerKey;
+    private final RouterIdentity identity;
     private final MembershipView membership;
     private final Channel directChannel;
     private final LoadControl loadControl;
@@ -36,14 +45,14 @@ public final class FloodfillServer implements RequestHandler {
     public FloodfillServer(
             Environment environment,
             NetworkDefinition network,
-            RecordKey routerKey,
+            RouterIdentity identity,
             MembershipView membership,
             Channel directChannel,
             LoadControl loadControl,
             int maxRecordCount) {
         this.environment = environment;
         this.network = network;
-        this.routerKey = routerKey;
+        this.identity = identity;
         this.membership = membership;
         this.directChannel = directChannel;
         this.loadControl = loadControl;
@@ -67,7 +76,9 @@ public final class FloodfillServer implements RequestHandler {
         }
         RequestType type = RequestType.of(request.getPayload());
         switch (type) {
-            case LOOKUP -> replica.lookupHandler.handleRequest(request);
+            case LOOKUP -> replica.lookupHandler.handleLookup(request);
+            case ATTEST -> replica.lookupHandler.handleAttest(request);
+            case PROXY -> replica.proxyServer.handleRequest(request);
             case STORE, FLOOD -> replica.storeHandler.handleRequest(request);
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
@@ -87,7 +98,7 @@ public final class FloodfillServer implements RequestHandler {
     }
 
     private void handleMembershipChange() {
-        if (replica == null && membership.getWriteTables().stream().anyMatch(table -> table.contains(routerKey))) {
+        if (replica == null && membership.getWriteTables().stream().anyMatch(table -> table.contains(identity.key()))) {
             replica = createReplica();
         }
         if (replica != null) {
@@ -103,17 +114,30 @@ public final class FloodfillServer implements RequestHandler {
 
     private Replica createReplica() {
         RecordStore store = new RecordStore(environment, network.parameters(), maxRecordCount);
-        Placement placement = new Placement(membership, routerKey);
+        Placement placement = new Placement(membership, identity.key());
         RecordAdmission admission = new RecordAdmission(environment, network);
-        Reconciler reconciler =
-                new Reconciler(environment, directChannel, membership, admission, store, routerKey.getPosition());
+        Reconciler reconciler = new Reconciler(
+                environment,
+                directChannel,
+                membership,
+                admission,
+                store,
+                identity.key().getPosition());
         ReadinessTracker readinessTracker =
                 new ReadinessTracker(environment, network.parameters(), membership, placement, reconciler);
         Flooder flooder = new Flooder(environment.scheduler(), directChannel, placement, store);
+        ReferralPolicy referralPolicy =
+                new ReferralPolicy(environment.clock(), loadControl.getShare(TrafficClass.LOOKUP));
+        Attester attester = new Attester(
+                environment,
+                network.parameters().networkId(),
+                identity.signingKeyPair(),
+                loadControl.getBytesPerMilli());
         return new Replica(
                 store,
                 readinessTracker,
-                new LookupHandler(environment.metrics(), store, readinessTracker),
+                new LookupHandler(environment.metrics(), store, readinessTracker, placement, referralPolicy, attester),
+                new ProxyServer(environment, network, membership, directChannel, loadControl),
                 new StoreHandler(environment, loadControl, admission, placement, store, flooder),
                 new ReconciliationHandler(environment.crypto(), placement, store));
     }
@@ -122,6 +146,7 @@ public final class FloodfillServer implements RequestHandler {
             RecordStore store,
             ReadinessTracker readinessTracker,
             LookupHandler lookupHandler,
+            ProxyServer proxyServer,
             StoreHandler storeHandler,
             ReconciliationHandler reconciliationHandler) {}
 }

@@ -52,6 +52,10 @@ public final class LoadControl {
         return uplink.isSaturated(environment.clock().getMonotonicMillis());
     }
 
+    public double getBytesPerMilli() {
+        return uplink.getBytesPerMilli();
+    }
+
     public Share getShare(TrafficClass trafficClass) {
         return shares.computeIfAbsent(trafficClass, absentClass -> new Share(environment, uplink, absentClass));
     }

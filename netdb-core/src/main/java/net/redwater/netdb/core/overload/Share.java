@@ -92,6 +92,10 @@ public final class Share {
             offerCount /= 2;
             pullCount /= 2;
         }
+        return getPullsPerOffer();
+    }
+
+    public double getPullsPerOffer() {
         return pullCount / offerCount;
     }
 

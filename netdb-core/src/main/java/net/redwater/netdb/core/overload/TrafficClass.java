@@ -36,6 +36,8 @@ public enum TrafficClass {
         return switch (type) {
             case LOOKUP -> LOOKUP;
             case STORE -> STORE;
+            case ATTEST -> ATTESTATION;
+            case PROXY -> PROXY;
             case FLOOD, RECONCILE, FETCH -> REPLICATION;
             default -> hasAttachment ? DOWNLOAD : CONTROL;
         };

@@ -10,6 +10,8 @@ public enum RequestType {
     FLOOD(3),
     RECONCILE(4),
     FETCH(5),
+    ATTEST(6),
+    PROXY(7),
 
     // Membership: 16 to 31.
     MEMBERSHIP(16),

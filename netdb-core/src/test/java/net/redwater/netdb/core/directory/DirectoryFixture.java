@@ -136,7 +136,7 @@ final class DirectoryFixture {
             server = new FloodfillServer(
                     host.getEnvironment(),
                     definition,
-                    identity.key(),
+                    identity,
                     this,
                     channel,
                     exchange.getLoadControl(),

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.runtime.Environment;
@@ -152,15 +153,12 @@ final class RouterMachine {
         }
         environment = context.customizer.customizeEnvironment(index, recorder.observe(environment));
         Interceptors interceptors = context.customizer.createInterceptors(index, environment);
+        RouterIdentity identity = plan.deriveRouterIdentity(index);
         if (misbehavior != null) {
-            interceptors = misbehavior.install(environment, plan.getNetwork().parameters(), interceptors);
+            interceptors = misbehavior.install(environment, plan.getNetwork().parameters(), identity, interceptors);
         }
         RouterNode node = new RouterNode(
-                environment,
-                plan.getNetwork(),
-                plan.deriveRouterIdentity(index),
-                createOptions(),
-                recorder.observe(interceptors));
+                environment, plan.getNetwork(), identity, createOptions(), recorder.observe(interceptors));
         // After a restart the router has only its disk and the seeds, as in production.
         if (needsTable) {
             needsTable = false;

@@ -91,7 +91,9 @@ final class AnonymityMonitor {
     /** Samples the routing key of a request that this router sends or serves. It follows the type byte. */
     void handlePayload(byte[] payload) {
         boolean hasRoutingKey = payload.length > RoutingKey.BYTES
-                && (payload[0] == RequestType.LOOKUP.getCode() || payload[0] == RequestType.STORE.getCode());
+                && (payload[0] == RequestType.LOOKUP.getCode()
+                        || payload[0] == RequestType.STORE.getCode()
+                        || payload[0] == RequestType.PROXY.getCode());
         if (hasRoutingKey && payloadCount++ % SAMPLE_INTERVAL == 0) {
             routingKeys.add(payload, 1);
             pendingScanCount = SCANS_PER_SAMPLE;

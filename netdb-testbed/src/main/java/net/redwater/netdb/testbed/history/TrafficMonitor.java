@@ -69,7 +69,7 @@ final class TrafficMonitor {
 
     private void addExchangeBytes(int queryId, int wireBytes) {
         switch (typesByQueryId.getOrDefault(queryId, RequestType.LOOKUP)) {
-            case LOOKUP -> log.add(TrafficCounter.LOOKUP_BYTES, wireBytes);
+            case LOOKUP, ATTEST, PROXY -> log.add(TrafficCounter.LOOKUP_BYTES, wireBytes);
             case STORE -> log.add(TrafficCounter.STORE_BYTES, wireBytes);
             case FLOOD -> log.add(TrafficCounter.FLOOD_BYTES, wireBytes);
             case RECONCILE, FETCH -> log.add(TrafficCounter.RECONCILIATION_BYTES, wireBytes);

@@ -2,7 +2,11 @@ package net.redwater.netdb.testbed.hostile;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.attestation.AttestQuery;
+import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.Challenge;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -10,6 +14,7 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -28,12 +33,18 @@ final class HostileFloodfill {
     private final RandomGenerator random;
     private final VersionArchive archive;
     private final RecordForger forger;
+    private final Attester attester;
+    private final HostileProxy proxy;
 
-    HostileFloodfill(Environment environment, NetworkParameters parameters, RandomGenerator random) {
+    HostileFloodfill(
+            Environment environment, NetworkParameters parameters, RouterIdentity identity, RandomGenerator random) {
         this.environment = environment;
         this.random = random;
         archive = new VersionArchive(environment, parameters);
         forger = new RecordForger(environment, parameters, random, archive);
+        // With no bandwidth to spare, it demands the longest interval of every proxy.
+        attester = new Attester(environment, parameters.networkId(), identity.signingKeyPair(), 0);
+        proxy = new HostileProxy(random);
     }
 
     static boolean isDirectoryRequest(RequestType type) {
@@ -49,6 +60,8 @@ final class HostileFloodfill {
         } else if (mode != MisbehaviorMode.DROP) {
             switch (RequestType.of(request.getPayload())) {
                 case LOOKUP -> handleLookup(mode, request, honestHandler);
+                case ATTEST -> handleAttest(mode, request, honestHandler);
+                case PROXY -> proxy.handleRequest(mode, request, honestHandler);
                 case STORE, FLOOD -> handleStore(mode, request, honestHandler);
                 default -> handleReconciliation(mode, request, honestHandler);
             }
@@ -56,7 +69,30 @@ final class HostileFloodfill {
     }
 
     private void handleLookup(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
-        RoutingKey routingKey = LookupQuery.decode(request.getPayload()).routingKey();
+        answerQuery(
+                mode,
+                request,
+                honestHandler,
+                LookupQuery.decode(request.getPayload()).routingKey(),
+                DirectoryReply.Answer::encode);
+    }
+
+    private void handleAttest(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
+        Challenge challenge = AttestQuery.decode(request.getPayload()).challenge();
+        answerQuery(
+                mode,
+                request,
+                honestHandler,
+                challenge.routingKey(),
+                answer -> attester.createReply(request.getSource(), challenge, answer));
+    }
+
+    private void answerQuery(
+            @Nullable MisbehaviorMode mode,
+            IncomingRequest request,
+            RequestHandler honestHandler,
+            RoutingKey routingKey,
+            Function<DirectoryReply.Answer, byte[]> encoder) {
         if (mode == null) {
             honestHandler.handleRequest(archive.observeRecords(routingKey, request));
             return;
@@ -64,14 +100,14 @@ final class HostileFloodfill {
         List<SignedRecord> versions = archive.getVersions(routingKey);
         if (mode == MisbehaviorMode.FORGE) {
             RecordForger.Forgery forgery = forger.createForgery(routingKey);
-            sendAnswer(request, forgery.stamp(), forgery.attachment());
+            request.reply(encoder.apply(createAnswer(forgery.stamp())), forgery.attachment());
         } else if (mode == MisbehaviorMode.NOT_FOUND || versions.isEmpty()) {
-            sendAnswer(request, VersionStamp.NONE, null);
+            request.reply(encoder.apply(createAnswer(VersionStamp.NONE)), null);
         } else {
             // ACK_AND_DROP also answers from the archive, because reconciliation refills the honest store.
             SignedRecord record =
                     mode == MisbehaviorMode.STALE ? selectStaleVersion(versions) : versions.get(versions.size() - 1);
-            sendAnswer(request, record.getStamp(), record.getBytes());
+            request.reply(encoder.apply(createAnswer(record.getStamp())), record.getBytes());
         }
     }
 
@@ -85,8 +121,9 @@ final class HostileFloodfill {
                 .orElse(versions.get(0));
     }
 
-    private static void sendAnswer(IncomingRequest request, VersionStamp stamp, byte @Nullable [] attachment) {
-        request.reply(new DirectoryReply.Answer(stamp, false).encode(), attachment);
+    /** Every hostile answer carries a false referral too. */
+    private static DirectoryReply.Answer createAnswer(VersionStamp stamp) {
+        return new DirectoryReply.Answer(stamp, false, true);
     }
 
     private void handleStore(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {

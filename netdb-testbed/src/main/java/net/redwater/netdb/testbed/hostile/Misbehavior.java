@@ -10,6 +10,7 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
@@ -48,8 +49,9 @@ public final class Misbehavior {
     }
 
     /** Returns the interceptors for a new node, which apply the floodfill mode on top of {@code delegate}. */
-    public Interceptors install(Environment environment, NetworkParameters parameters, Interceptors delegate) {
-        HostileFloodfill floodfill = new HostileFloodfill(environment, parameters, random);
+    public Interceptors install(
+            Environment environment, NetworkParameters parameters, RouterIdentity identity, Interceptors delegate) {
+        HostileFloodfill floodfill = new HostileFloodfill(environment, parameters, identity, random);
         return new Interceptors() {
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {

@@ -111,6 +111,7 @@ public final class SimulatedRouter {
         Interceptors interceptors = misbehavior.install(
                 environment,
                 network.getDefinition().parameters(),
+                identity,
                 network.customizer.createInterceptors(index, environment));
         RouterNode node = new RouterNode(environment, network.getDefinition(), identity, options, interceptors);
         node.start();

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.directory;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,12 +7,12 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 
-/** Translates quorums into the rules by which a last relay decides when to respond. */
-final class CompletionRules {
+/** Translates quorums into the rules by which a fan-out decides when to respond. */
+public final class CompletionRules {
     private CompletionRules() {}
 
     /** Returns rules that hold once replies of {@code targets} complete {@code quorums}, or all that could have arrived. */
-    static List<Request.CompletionRule> create(
+    public static List<Request.CompletionRule> create(
             List<Contact> targets, List<Quorum> quorums, Predicate<Contact> isAlreadyCounted) {
         List<Request.CompletionRule> rules = new ArrayList<>(quorums.size());
         for (Quorum quorum : quorums) {

@@ -1,0 +1,36 @@
+package net.redwater.netdb.core.attestation;
+
+import java.util.Optional;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordValidator;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+
+/** What all batches of one proxy share. */
+record ProxyContext(
+        Environment environment,
+        NetworkDefinition network,
+        MembershipView membership,
+        Channel directChannel,
+        ProxyBudget budget) {
+    long getMonotonicMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+
+    /** Returns the record in {@code bytes}, expired or not, if it is authentic and belongs under {@code routingKey}. */
+    Optional<SignedRecord> parseRecord(RoutingKey routingKey, byte[] bytes) {
+        RecordValidator validator =
+                new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
+        try {
+            return Optional.of(validator.validateAuthentic(bytes))
+                    .filter(record ->
+                            network.getRoutingKeys(environment.crypto(), record).contains(routingKey));
+        } catch (InvalidRecordException exception) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package net.redwater.netdb.core.attestation;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.LoadControl;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+
+/** A floodfill's proxy role: answers {@link ProxyQuery} for any key with the attestations of that key's replicas. */
+public final class ProxyServer implements RequestHandler {
+    private static final int MAX_KEY_COUNT = 128;
+
+    private final ProxyContext context;
+
+    /** Least recently queried first, so that queries for many cold keys do not displace a hot one. */
+    private final Map<RoutingKey, KeyBatcher> batchers = new LinkedHashMap<>(16, 0.75f, true);
+
+    public ProxyServer(
+            Environment environment,
+            NetworkDefinition network,
+            MembershipView membership,
+            Channel directChannel,
+            LoadControl loadControl) {
+        context = new ProxyContext(
+                environment, network, membership, directChannel, new ProxyBudget(environment.clock(), loadControl));
+    }
+
+    @Override
+    public void handleRequest(IncomingRequest request) {
+        ProxyQuery query = ProxyQuery.decode(request.getPayload());
+        if (!context.membership().isReady() || context.membership().isIsolated()) {
+            request.refuse(new DirectoryReply.NotReady().encode());
+        } else if (request.requestAdmission(query.routingKey().suffix())) {
+            batchers.computeIfAbsent(query.routingKey(), routingKey -> new KeyBatcher(context, routingKey))
+                    .addQuery(request, query.nonce());
+            if (batchers.size() > MAX_KEY_COUNT) {
+                Iterator<KeyBatcher> iterator = batchers.values().iterator();
+                iterator.next().refuseOpenBatch();
+                iterator.remove();
+            }
+        }
+    }
+}
