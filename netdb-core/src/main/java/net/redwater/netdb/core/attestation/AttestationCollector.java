@@ -1,12 +1,13 @@
 package net.redwater.netdb.core.attestation;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.routing.Contact;
@@ -19,7 +20,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  * batch for every client. Whether they suffice is for each client to decide.
  */
 final class AttestationCollector {
-    private static final int ROUND_TIMEOUT_MILLIS = 800;
+    private static final int ROUND_TIMEOUT_MILLIS = 1000;
 
     private final ProxyContext context;
     private final ProxiedKey key;
@@ -53,12 +54,25 @@ final class AttestationCollector {
             if (response.timedOut()
                     || response.replies().size() == rankedMembers.size()
                     || Quorum.areMet(groups.getReadQuorums(), attestations::containsKey)) {
-                callback.accept(attestations);
+                deliverAttestations();
             } else {
                 // Invalid replies satisfied the rules and could do so again, so the second round has none.
-                sendRound(missing, missing, List.of(), missing.size(), lastResponse -> callback.accept(attestations));
+                sendRound(missing, missing, List.of(), missing.size(), lastResponse -> deliverAttestations());
             }
         });
+    }
+
+    /** Surplus attestations would cost each client bytes and a verification, so those of older versions are dropped. */
+    private void deliverAttestations() {
+        if (Quorum.areMet(groups.getReadQuorums(), attestations::containsKey)) {
+            List<Contact> newestFirst = attestations.entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue(
+                            Comparator.comparing(Attestation::stamp).reversed()))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            attestations.keySet().retainAll(ReplicaSchedule.selectQuorum(groups, newestFirst));
+        }
+        callback.accept(attestations);
     }
 
     private void sendRound(

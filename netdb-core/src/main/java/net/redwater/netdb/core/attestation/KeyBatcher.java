@@ -38,7 +38,7 @@ final class KeyBatcher {
     void addQuery(IncomingRequest request, byte[] nonce) {
         if (openBatch.size() == MerkleTree.MAX_LEAF_COUNT
                 || !context.budget().acquireQuery(ESTIMATED_PROOF_BYTES + key.getRecordBytes().length)) {
-            refuseQuery(request);
+            refuseQuery(request, new DirectoryReply.Busy(BatchWindow.MAX_MILLIS));
             return;
         }
         openBatch.add(new PendingQuery(request, nonce));
@@ -116,15 +116,16 @@ final class KeyBatcher {
     private void refuseBatch(List<PendingQuery> batch) {
         for (PendingQuery query : batch) {
             context.budget().releaseQuery();
-            refuseQuery(query.request());
+            // BUSY would spread the crowd over more proxies, which means smaller batches and more load on the replicas.
+            refuseQuery(query.request(), new DirectoryReply.NotReady());
         }
     }
 
-    private void refuseQuery(IncomingRequest request) {
+    private void refuseQuery(IncomingRequest request, DirectoryReply refusal) {
         context.environment()
                 .metrics()
                 .getCounter("proxy_refusals", "Queries that this proxy had no budget or no attestations for.")
                 .increment();
-        request.refuse(new DirectoryReply.Busy(BatchWindow.MAX_MILLIS).encode());
+        request.refuse(refusal.encode());
     }
 }

@@ -18,10 +18,14 @@ final class ReplicaSchedule {
     private static final long FAILURE_RETENTION_MILLIS = 10_000;
 
     private static final class Entry {
-        long dueAtMillis = Long.MIN_VALUE;
+
         long avoidedUntilMillis = Long.MIN_VALUE;
         int intervalMillis = BatchWindow.MAX_MILLIS / 4;
         long askedAtMillis = Long.MIN_VALUE;
+
+        long getDueAtMillis() {
+            return askedAtMillis + intervalMillis;
+        }
     }
 
     private final Map<Contact, Entry> entries = new HashMap<>();
@@ -33,7 +37,7 @@ final class ReplicaSchedule {
         return members.stream()
                 .sorted(Comparator.<Contact>comparingLong(
                                 member -> Math.max(nowMillis, getEntry(member).avoidedUntilMillis))
-                        .thenComparingLong(member -> getEntry(member).dueAtMillis))
+                        .thenComparingLong(member -> getEntry(member).getDueAtMillis()))
                 .toList();
     }
 
@@ -54,7 +58,7 @@ final class ReplicaSchedule {
 
     long getDueAtMillis(List<Contact> replicas) {
         return replicas.stream()
-                .mapToLong(replica -> getEntry(replica).dueAtMillis)
+                .mapToLong(replica -> getEntry(replica).getDueAtMillis())
                 .max()
                 .orElse(Long.MIN_VALUE);
     }
@@ -69,7 +73,6 @@ final class ReplicaSchedule {
     void recordQuery(Contact replica, long askedAtMillis) {
         Entry entry = getEntry(replica);
         entry.askedAtMillis = Math.max(entry.askedAtMillis, askedAtMillis);
-        entry.dueAtMillis = entry.askedAtMillis + entry.intervalMillis;
     }
 
     void recordAttestation(Contact replica, long askedAtMillis, int intervalMillis) {
@@ -80,7 +83,10 @@ final class ReplicaSchedule {
     }
 
     void recordFailure(Contact replica, long nowMillis) {
-        getEntry(replica).avoidedUntilMillis = nowMillis + FAILURE_RETENTION_MILLIS;
+        Entry entry = getEntry(replica);
+        entry.avoidedUntilMillis = nowMillis + FAILURE_RETENTION_MILLIS;
+        // A swamped replica cannot state a longer interval.
+        entry.intervalMillis = BatchWindow.clampMillis(2L * entry.intervalMillis);
     }
 
     private Entry getEntry(Contact replica) {

@@ -48,6 +48,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     /** Whether a quorum has answered with an older version than the identity has seen. */
     private boolean rolledBack;
 
+    private boolean confirmed;
     private boolean finished;
 
     LookupOperation(
@@ -209,21 +210,20 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (verdict == ReadTally.Verdict.INCOMPLETE) {
             return false;
         }
-        boolean confirmed = verdict == ReadTally.Verdict.CONFIRMED;
+        confirmed = verdict == ReadTally.Verdict.CONFIRMED;
         SignedRecord record = tally.getNewestRecord();
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
         rolledBack = seenVersion.stamp().isNewerThan(tally.getNewestStamp());
         if (rolledBack && seenVersion.isLive(context.environment().clock())) {
             return false; // An earlier lookup saw a store in progress, which a retry will find on more replicas.
         }
-        proxyAttempts.recordResult(confirmed);
+
         if (rolledBack || record == null) {
             finish(new OperationResult.NotFound(confirmed));
             return true;
         }
         scheduler.stop();
-        versionSlot.saveVersion(
-                record, durable -> finish(durable ? createResult(record, confirmed) : createDiskFailure()));
+        versionSlot.saveVersion(record, durable -> finish(durable ? createResult(record) : createDiskFailure()));
         if (!finished) {
             saveTimer = context.schedule(
                     startMillis + RESULT_TIMEOUT_MILLIS - context.getMonotonicMillis(),
@@ -232,7 +232,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return true;
     }
 
-    private OperationResult createResult(SignedRecord record, boolean confirmed) {
+    private OperationResult createResult(SignedRecord record) {
         if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
             return new OperationResult.NotFound(confirmed);
         }
@@ -252,6 +252,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     public void finish(OperationResult result) {
         if (!finished) {
             finished = true;
+            proxyAttempts.recordResult(confirmed);
             scheduler.stop();
             saveTimer.cancel();
             callback.accept(result);

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -21,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** The attempts of one lookup that go to proxies instead of replicas: when to make one, and to whom. */
 final class ProxyAttempts {
     private static final int MIN_RANK_LIMIT = 64;
-    private static final int DRAWN_PROXY_COUNT = 3;
+    private static final int FIRST_PROXY_COUNT = 2;
+    private static final int RETRY_PROXY_COUNT = 3;
 
-    // Each factor widens the range of ranks to draw from. A refusal suggests that the crowd needs more proxies.
-    private static final double WIDENING_PER_QUERY = 1.2;
-    private static final double WIDENING_PER_REFUSAL = 1.4;
+    /** The factor on the range of ranks to draw from, for each BUSY. More proxies lengthen everyone's batch window. */
+    private static final double WIDENING_PER_BUSY = 1.4;
+
+    /** The factor after each series of attempts, which escapes Sybils that have taken the first ranks. */
+    private static final double WIDENING_PER_SERIES = 4;
 
     /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
     private static final int MAX_CONSECUTIVE_COUNT = 3;
@@ -78,11 +82,13 @@ final class ProxyAttempts {
         attemptIndexes.set(attempt.index());
         pendingAttempt = attempt;
         askedProxies.addAll(proxies);
-        rankLimit *= Math.pow(WIDENING_PER_QUERY, proxies.size());
+        if (attemptIndexes.cardinality() % MAX_CONSECUTIVE_COUNT == 0) {
+            rankLimit *= WIDENING_PER_SERIES;
+        }
         byte[] payload =
                 new ProxyQuery(routingKey, context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES)).encode();
         // A liar needs no attestations, so it replies first, and the last relay cannot tell.
-        int replyCount = firstReplyDistrusted ? Math.min(DRAWN_PROXY_COUNT, proxies.size()) : 1;
+        int replyCount = firstReplyDistrusted ? Math.min(RETRY_PROXY_COUNT, proxies.size()) : 1;
         return new Request(
                 proxies.stream()
                         .map(proxy -> new Request.Target(proxy, payload, false))
@@ -125,9 +131,15 @@ final class ProxyAttempts {
     void observeDirectResponse(Attempt attempt, Response response, ReplicaGroups groups) {
         referred |= states.areReferring(groups);
         // Swamped replicas omit most refusals, so weaker evidence counts once asking them has failed.
-        boolean failed = response.timedOut() || attempt.index() > 0;
+        boolean failed = response.timedOut()
+                || attempt.index() > 0
+                || (!response.refusals().isEmpty() && !haveQuorumsReplied(response, groups));
         enabled |=
                 referred || (failed && states.countReferrals() > 0) || (response.timedOut() && !states.hasAnyReply());
+        if (enabled && !context.hotKeys().isHot(key)) {
+            // The identity's other lookups need not wait for this one's result to spare the replicas.
+            context.hotKeys().putKey(key, null);
+        }
     }
 
     /** Adds the valid attestations in {@code response} to the tally. */
@@ -136,10 +148,11 @@ final class ProxyAttempts {
             pendingAttempt = null;
         }
         ProxyQuery query = ProxyQuery.decode(request.targets().get(0).payload());
-        rankLimit *= Math.pow(WIDENING_PER_REFUSAL, response.refusals().size());
+        rankLimit *= Math.pow(WIDENING_PER_BUSY, response.refusals().size());
         for (Response.Reply reply : response.replies()) {
             if (reply.attachment() == null) {
-                rankLimit *= WIDENING_PER_REFUSAL;
+                rankLimit *=
+                        DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.Busy ? WIDENING_PER_BUSY : 1;
             } else if (recordAnswer(attempt, query, reply.floodfill(), reply.attachment(), groups)) {
                 // If these attestations do not suffice, only the missing replicas or their silence can help (R6).
                 consecutiveCount = MAX_CONSECUTIVE_COUNT;
@@ -165,6 +178,12 @@ final class ProxyAttempts {
         }
     }
 
+    private static boolean haveQuorumsReplied(Response response, ReplicaGroups groups) {
+        return Quorum.areMet(
+                groups.getReadQuorums(),
+                response.replies().stream().map(Response.Reply::floodfill).toList()::contains);
+    }
+
     private List<Contact> selectProxies(Attempt attempt, List<Contact> replicas) {
         ProxyRanking ranking = new ProxyRanking(context.membership().getTable(), routingKey);
         Predicate<Contact> isEligible =
@@ -177,9 +196,10 @@ final class ProxyAttempts {
                 return List.of(known.contact());
             }
         }
+        int count = askedProxies.size() < FIRST_PROXY_COUNT ? FIRST_PROXY_COUNT : RETRY_PROXY_COUNT;
         return ranking.drawProxies(
                 context.environment().random(),
-                DRAWN_PROXY_COUNT + (firstReplyDistrusted ? 1 : 0),
+                firstReplyDistrusted ? RETRY_PROXY_COUNT + 1 : count,
                 rankLimit,
                 isEligible);
     }

@@ -22,6 +22,9 @@ final class FanOut implements Cancellable {
     /** A timeout that is noticed this late means that the router itself was paused, not that the targets are silent. */
     private static final long MAX_TIMER_LAG_MILLIS = 500;
 
+    /** More than may be hostile among one key's replicas. */
+    private static final int MIN_OVERLOADED_TARGET_COUNT = 3;
+
     private final Environment environment;
     private final FanOutDispatcher dispatcher;
     private final FanOutPlan plan;
@@ -160,6 +163,10 @@ final class FanOut implements Cancellable {
             deliverResult(schedule.hasSilentTarget());
             return;
         }
+        if (!repliesComplete && schedule.isRetransmissionDue(nowMillis) && shouldYieldToOverload()) {
+            deliverResult(false);
+            return;
+        }
         long deadlineMillis = Math.min(timeoutAtMillis, attachments.getNextDeadlineMillis());
         if (!repliesComplete) {
             for (int dueMask = schedule.pollDueTargets(nowMillis); dueMask != 0; dueMask &= dueMask - 1) {
@@ -177,6 +184,19 @@ final class FanOut implements Cancellable {
             timerAtMillis = deadlineMillis;
             timer = environment.scheduler().schedule(deadlineMillis - nowMillis, this::handleTimer);
         }
+    }
+
+    /**
+     * Overloaded targets omit most refusals, so one refusal among several missing answers stands for all. The origin
+     * then gains more from an early response than from retransmissions. Only a first attempt has spares; later
+     * ones run their course, so that they can still establish silence (R6).
+     */
+    private boolean shouldYieldToOverload() {
+        return relayFlow != null
+                && uploads == null
+                && plan.spareMask() != 0
+                && schedule.countUnansweredQueries() >= MIN_OVERLOADED_TARGET_COUNT
+                && !findRefusals().isEmpty();
     }
 
     private void sendQuery(int targetIndex, long nowMillis) {

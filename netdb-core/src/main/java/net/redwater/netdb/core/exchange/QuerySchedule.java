@@ -94,6 +94,14 @@ final class QuerySchedule {
         return dueMask;
     }
 
+    boolean isRetransmissionDue(long nowMillis) {
+        return nowMillis >= retransmitAtMillis;
+    }
+
+    int countUnansweredQueries() {
+        return Integer.bitCount(sentMask & ~answeredMask);
+    }
+
     long getNextDeadlineMillis() {
         return sentMask == resolvedMask ? retransmitAtMillis : Math.min(hedgeAtMillis, retransmitAtMillis);
     }

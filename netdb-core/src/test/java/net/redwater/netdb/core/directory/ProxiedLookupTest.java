@@ -1,0 +1,248 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.attestation.AttestQuery;
+import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.ProxyAnswer;
+import net.redwater.netdb.core.attestation.ProxyQuery;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+
+/** Lookups of a key whose replicas have no bandwidth for clients. */
+class ProxiedLookupTest {
+    private final DirectoryFixture fixture = new DirectoryFixture(24);
+    private final DirectoryClient client = createClient("reader");
+    private final List<DirectoryFixture.Router> replicas =
+            fixture.table.getReplicas(fixture.routingKey).getMembers().stream()
+                    .map(fixture.floodfills::get)
+                    .toList();
+    private final List<DirectoryFixture.Router> proxies = fixture.floodfills.values().stream()
+            .filter(router -> !replicas.contains(router))
+            .toList();
+
+    @Test
+    void newClientGetsThroughWhenReplicasAreBusy() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+
+        assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void newClientGetsThroughWhenReplicasSendNothing() {
+        fixture.publish(1);
+        overrideHandlers(replicas, RequestType.LOOKUP, request -> {});
+
+        assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void missingHotKeyIsConfirmedAbsent() {
+        refuseLookups(replicas);
+
+        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
+    }
+
+    @Test
+    void proxyThatHoldsTheOldRecordServesARepublishAtOnce() {
+        refuseLookups(replicas);
+        for (int tunnelId = 1; tunnelId <= 3; tunnelId++) {
+            fixture.publish(tunnelId);
+            assertFound(lookup(client), tunnelId);
+        }
+    }
+
+    @Test
+    void twoCrashedReplicasAreLeftOut() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+        fixture.getClosest().subList(0, 2).forEach(replica -> replica.host.crashProcess());
+
+        assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void replicasThatAttestToAnUnbackedVersionDoNotSpoilTheBatch() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+        DirectoryReply.Answer claim = new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), false);
+        for (DirectoryFixture.Router replica : fixture.getClosest().subList(0, 2)) {
+            Attester attester = new Attester(
+                    replica.host.getEnvironment(),
+                    TestRecords.PARAMETERS.networkId(),
+                    replica.identity.signingKeyPair(),
+                    1);
+            replica.handlerOverrides.put(
+                    RequestType.ATTEST,
+                    request -> request.reply(
+                            attester.createReply(
+                                    request.getSource(),
+                                    AttestQuery.decode(request.getPayload()).challenge(),
+                                    claim),
+                            new byte[200]));
+        }
+
+        assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void replicasDoNotAttestBeforeTheyHaveCaughtUp() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+        replicas.forEach(DirectoryFixture.Router::restart);
+        client.lookup(fixture.records.service.address(), result -> {});
+        fixture.advanceTime(2000);
+
+        assertThat(sumCounters("proxy_batches")).isPositive();
+        assertThat(sumCounters("floodfill_attestations")).isZero();
+    }
+
+    @Test
+    void replayedAnswerOfAnEarlierBatchIsNotAccepted() {
+        fixture.publish(1);
+        Response response = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+        byte[] oldAnswer = response.replies().get(0).attachment();
+        assertThat(ProxyAnswer.decode(oldAnswer).attestations()).hasSizeBetween(5, 7);
+        fixture.publish(2);
+        refuseLookups(replicas);
+        overrideHandlers(proxies, RequestType.PROXY, request -> request.reply(new byte[0], oldAnswer));
+
+        assertThat(lookup(client)).isInstanceOf(OperationResult.Busy.class);
+    }
+
+    @Test
+    void lyingAndStallingProxiesFailNoLookup() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+        overrideHandlers(
+                proxies.subList(0, 2), RequestType.PROXY, request -> request.reply(new byte[0], new byte[900]));
+        overrideHandlers(proxies.subList(2, 4), RequestType.PROXY, request -> {});
+
+        for (int index = 0; index < 20; index++) {
+            assertFound(lookup(createClient("reader " + index)), 1);
+        }
+    }
+
+    @Test
+    void clientReturnsToTheReplicasWhenEveryProxyFails() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+        lookup(client);
+        replicas.forEach(replica -> replica.handlerOverrides.clear());
+        overrideHandlers(proxies, RequestType.PROXY, request -> {});
+
+        assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void falseReferralsOfTwoReplicasAreIgnored() {
+        referLookups(fixture.getClosest().subList(0, 1));
+        refuseLookups(fixture.getClosest().subList(1, 2));
+
+        assertThat(List.of(lookup(client), lookup(client))).containsOnly(new OperationResult.NotFound(true));
+        assertThat(sumCounters("proxy_batches")).isZero();
+    }
+
+    @Test
+    void referralIsRememberedByOneIdentityUntilItExpires() {
+        referLookups(replicas);
+        lookup(client);
+        replicas.forEach(replica -> replica.handlerOverrides.clear());
+        lookup(createClient("other reader"));
+        assertThat(sumCounters("proxy_answers")).isZero();
+
+        lookup(client);
+        assertThat(sumCounters("proxy_answers")).as("two drawn proxies").isEqualTo(2);
+
+        fixture.advanceTime(90_000);
+        lookup(client);
+        assertThat(sumCounters("proxy_answers")).isEqualTo(2);
+    }
+
+    @Test
+    void crowdSharesOneQuorumOfSignaturesPerBatch() {
+        for (int index = 0; index < 100; index++) {
+            sendProxyQuery(fixture.routingKey, response -> {});
+        }
+        fixture.advanceTime(1000);
+
+        assertThat(sumCounters("proxy_answers")).isEqualTo(100);
+        assertThat(sumCounters("proxy_batches"))
+                .as("the first query, then all others")
+                .isEqualTo(2);
+        assertThat(sumCounters("floodfill_attestations")).isBetween(10L, 14L);
+    }
+
+    @Test
+    void queriesForColdKeysAreNotAmplifiedAndDoNotDisplaceAHotKey() {
+        for (int index = 0; index < 500; index++) {
+            sendProxyQuery(new RoutingKey(index, index), response -> {});
+            if (index % 10 == 0) {
+                sendProxyQuery(fixture.routingKey, response -> {});
+            }
+            fixture.advanceTime(2);
+        }
+        fixture.advanceTime(3000);
+
+        assertThat(sumCounters("floodfill_attestations")).isLessThan(300);
+        assertThat(sumCounters("proxy_answers")).isBetween(58L, 75L);
+    }
+
+    private DirectoryClient createClient(String name) {
+        return fixture.clientRouter.factory.createClient(name, fixture.clientRouter);
+    }
+
+    private OperationResult lookup(DirectoryClient reader) {
+        return fixture.awaitResult(callback -> reader.lookup(fixture.records.service.address(), callback));
+    }
+
+    private void sendProxyQuery(RoutingKey routingKey, Consumer<Response> callback) {
+        byte[] nonce = fixture.clientRouter.host.getEnvironment().generateRandomBytes(ProxyQuery.NONCE_BYTES);
+        fixture.clientRouter.channel.send(
+                Request.createSingle(
+                        proxies.get(0).contact, new ProxyQuery(routingKey, nonce).encode(), Request.MAX_TIMEOUT_MILLIS),
+                callback);
+    }
+
+    private long sumCounters(String name) {
+        return fixture.floodfills.values().stream()
+                .mapToLong(router -> router.host.getCounterValue(name))
+                .sum();
+    }
+
+    private static void refuseLookups(List<DirectoryFixture.Router> routers) {
+        overrideHandlers(routers, RequestType.LOOKUP, request -> request.refuse(new DirectoryReply.Busy(500).encode()));
+    }
+
+    private static void referLookups(List<DirectoryFixture.Router> routers) {
+        overrideHandlers(
+                routers,
+                RequestType.LOOKUP,
+                request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false, true).encode(), null));
+    }
+
+    private static void overrideHandlers(
+            List<DirectoryFixture.Router> routers, RequestType type, RequestHandler handler) {
+        routers.forEach(router -> router.handlerOverrides.put(type, handler));
+    }
+
+    private static void assertFound(OperationResult result, long expectedTunnelId) {
+        assertThat(result).isInstanceOfSatisfying(OperationResult.Found.class, found -> {
+            assertThat(found.confirmed()).isTrue();
+            assertThat(((ServiceRecord) found.body()).entryPoints().get(0).tunnelId())
+                    .isEqualTo(expectedTunnelId);
+        });
+    }
+}
