@@ -98,6 +98,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <!-- Each test class starts its own network, so they run in parallel where there are enough cores. -->
+          <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
             <netdb.launcher>${project.basedir}/../packaging/bin/netdb</netdb.launcher>
           </systemPropertyVariables>
