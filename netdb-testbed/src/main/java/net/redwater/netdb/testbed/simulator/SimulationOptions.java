@@ -8,7 +8,7 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
  *
  * @param threadCount the maximum number of threads; it never affects the result
  * @param realCrypto whether to use the production primitives instead of {@link StandInCryptoSuite}. Off by default
- *     because it is several times slower; turn it on after a change to the use of cryptography (journal/simulator.md)
+ *     because it is slower; turn it on after a change to the use of cryptography (journal/simulator.md)
  */
 public record SimulationOptions(int threadCount, boolean realCrypto) {
     /** Runs on the caller's thread with stand-in cryptography. */

@@ -1,0 +1,38 @@
+# What random scenarios found
+
+## Problem
+
+R6 to R8 and R15 had only been reasoned about. The large scenario files rarely put several faults on the replicas of a key
+that is being written.
+
+## Choice
+
+Many small networks instead of a few large ones: 3 to 36 floodfills, 4 to 16 services with short lifetimes, and faults
+aimed at the replicas of the most popular keys. A seed selects one of 8 fault patterns. Drawing all faults independently
+would put most lookups outside promise 1's precondition, where nothing is promised. The generator emits scenario text, so a
+failure can be edited and rerun with the ordinary command.
+
+## Results for seeds 1 to 400
+
+The first run had 62 failing seeds. Seeds name the runs of that time; any protocol change shifts their timing.
+
+| Cause | Example seeds | Fix |
+|---|---|---|
+| **Stale reads.** A publisher on a minority side had not noticed the partition, took the other replicas' silence for crashes, and got an unconfirmed `SAVED`. The majority served the older version. | 75, 126 | An isolated floodfill refuses stores. Floodfills notice within seconds, plain routers only at their next poll. |
+| A floodfill that restarted without being in its own table did not load its records. | 41, 49 | It loads them at start. |
+| A probe echo that waited out a pause set a tunnel's round-trip estimate to 15 s, which disabled hedging. | 286 | Such samples are ignored. |
+| The checker mismodelled readmission, overlapping partitions, blocked removals and default expiries. | 49, 46, 43, 138 | Checker corrected. |
+| Hostile relays broke their own tunnels. | 183, 303 | See [the simulator](simulator.md). |
+
+`ExplorationRegressionTest` has one test for each of the first three.
+
+The second run, with all fixes but that of seed 286, had 17 failing seeds. All violate promise 1 with `UNAVAILABLE` or
+`BUSY` as their earliest violation. These 16 were open afterwards:
+
+| Cause | Seeds |
+|---|---|
+| An exactly even split. R15 isolates both sides, while promise 1 still covers keys with 6 of their 8 closest on one side. | 123, 211, 331, 347 |
+| A nearly even split of 35 floodfills, in which the sampled census changes its verdict back and forth. | 51 |
+| No working tunnel within 10 s during a split. | 83, 91, 131, 195, 251, 291, 315 |
+| Floodfills that are cut off from every plain relay find no first hop. | 62, 246, 262 |
+| With 7 floodfills, one that returns needs 5 of the 6 others to catch up, and 2 of them refuse. | 228 |
