@@ -34,6 +34,7 @@ final class ScenarioMergeReportsCommand implements Callable<Integer> {
         for (Path file : inputFiles.subList(1, inputFiles.size())) {
             merged.addAll(PartialReport.read(file));
         }
+        output.printProgress("merged the partial reports of " + merged.hosts().size() + " hosts");
         Plan plan = Plan.createWithoutEndpoints(scenario, options.readSybilNonces(scenario));
         return output.writeReport(Report.create(plan, merged, "sockets", "real"));
     }

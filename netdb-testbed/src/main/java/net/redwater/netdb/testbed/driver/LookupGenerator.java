@@ -15,6 +15,8 @@ import net.redwater.netdb.testbed.scenario.LoadSettings;
 
 /** Issues one router's lookups as a Poisson process. Open loop: no start time depends on a result or on lateness. */
 final class LookupGenerator {
+    private static final double WARMUP_RAMP_SHARE = 0.75;
+
     private final RunContext context;
     private final Plan plan;
     private final PlannedRouter router;
@@ -43,10 +45,22 @@ final class LookupGenerator {
         long millis = (long) Math.floor(nextLookupMillis);
         if (millis < plan.getScenario().durationMillis()) {
             machine.getHost().scheduleAt(timeline.toMicros(millis), () -> {
-                startLookup(drawKey(millis), millis);
+                if (random.nextDouble() < getRampLevel(millis)) {
+                    startLookup(drawKey(millis), millis);
+                }
                 scheduleNextLookup();
             });
         }
+    }
+
+    /** Returns the share of the full rate. A step to the full rate would overload a host whose JIT has yet to see a lookup. */
+    private double getRampLevel(long millis) {
+        long warmupMillis = plan.getScenario().warmupMillis();
+        if (millis >= 0) {
+            return 1;
+        }
+        double progress = Math.min(1, (millis + warmupMillis) / (WARMUP_RAMP_SHARE * warmupMillis));
+        return progress * progress;
     }
 
     private void startLookup(KeyId key, long millis) {
