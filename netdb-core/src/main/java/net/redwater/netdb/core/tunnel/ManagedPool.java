@@ -87,6 +87,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     }
 
     @Override
+    public PoolKind getKind() {
+        return kind;
+    }
+
+    @Override
     public void handleLateBuild() {
         buildScheduler.recordLateBuild();
         maintainTunnels();

@@ -21,8 +21,6 @@ import net.redwater.netdb.core.tunnel.onion.Reassembler;
 /** The origin's end of a built tunnel: sends requests as cells, and matches responses to them. */
 final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listener {
     private static final int MAX_PENDING_REQUESTS = 4096;
-    private static final long MIN_LIFETIME_MILLIS = 8 * 60_000;
-    private static final long MAX_LIFETIME_MILLIS = 12 * 60_000;
 
     private final OriginContext context;
     private final TunnelPath path;
@@ -39,6 +37,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     /** The pool that owns a tunnel. */
     interface Listener {
+        PoolKind getKind();
+
         /** The tunnel's health has become {@code SUSPECT} or {@code FAILED}. */
         void handleDegradation(OriginTunnel tunnel);
 
@@ -69,7 +69,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         this.cipher = cipher;
         this.listener = listener;
         expiryMillis = context.getNowMillis()
-                + context.environment().random().nextLong(MIN_LIFETIME_MILLIS, MAX_LIFETIME_MILLIS);
+                + listener.getKind()
+                        .generateLifetimeMillis(context.environment().random());
         link = linkFactory.apply(this);
         monitor = new TunnelMonitor(context.environment(), buildMillis, this);
     }

@@ -151,6 +151,18 @@ class TunnelPoolTest {
     }
 
     @Test
+    void servicePoolGivesTheRetryOfAFailedPublishNewTunnels() {
+        TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
+        pool.addDemand(() -> {});
+        fixture.scheduler.advanceTime(1_000);
+        List<Tunnel> firstTunnels = pool.getTunnels();
+
+        fixture.scheduler.advanceTime(8_000);
+
+        assertThat(pool.getTunnels()).hasSize(2).doesNotContainAnyElementsOf(firstTunnels);
+    }
+
+    @Test
     void demandBeforeAnyRelayIsKnownIsServedPromptly() {
         fixture = new TunnelTestNetwork(0);
         TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
