@@ -108,8 +108,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (proxyAttempts.hasFreeAttempts()) {
             return proxyAttempts.getRetryDelayMillis();
         }
-        // The first retry brings in the replicas that were not asked, whatever the retry_after of a few says.
-        return attempt.index() == 0 && !states.areOverloaded(groups) ? 0 : states.getRetryDelayMillis();
+        // The retry_after of a few, which may be Sybils, must not delay the replicas that have yet to be heard.
+        boolean isUrgent = attempt.index() == 0 || tally.hasPendingReplica(groups);
+        return isUrgent && !states.areOverloaded(groups) ? 0 : states.getRetryDelayMillis();
     }
 
     @Override
@@ -164,7 +165,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     /** Asks every replica whose answer is missing, and waits for one holder of each version that is only claimed. */
     private @Nullable Request createRetryRequest(Attempt attempt, ReplicaGroups groups) {
         Predicate<Contact> isCounted = member -> !rolledBack && tally.hasFirmAnswer(member);
-        List<Contact> targets = groups.getMembers().stream()
+        List<Contact> targets = selectRetryCandidates(attempt, groups).stream()
                 .filter(member -> attempt.canReach(member) && !isCounted.test(member) && !tally.isProvenFaulty(member))
                 .toList();
         Map<VersionStamp, List<Contact>> claimants = new TreeMap<>();
@@ -175,6 +176,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
             }
         }
         List<Quorum> quorums = new ArrayList<>(groups.getReadQuorums());
+        if (tally.isClosestGroupSuspect(groups)) {
+            quorums.add(ReplicaGroups.getReadQuorum(groups.senior()));
+        }
         claimants.values().forEach(members -> quorums.add(new Quorum(members, 1)));
         int attachmentLimit = scheduler.getResponseCount() == 0 ? 1 : Request.MAX_ATTACHMENTS;
         // Useless replies can satisfy the rules, so later attempts wait for every target, which reveals the silent
@@ -186,6 +190,16 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 List.of(),
                 awaitsAll ? List.of() : CompletionRules.create(targets, quorums, isCounted),
                 attachmentLimit);
+    }
+
+    /**
+     * A last relay fetches only the first few attachments that are offered, so Sybils that reply quickly can displace the
+     * record. While an honest senior's claim is unbacked, every second attempt therefore asks the seniors alone.
+     */
+    private List<Contact> selectRetryCandidates(Attempt attempt, ReplicaGroups groups) {
+        boolean isRecordMissing =
+                ReplicaGroups.getWeakQuorum(groups.senior()).isMet(member -> tally.findUnbackedClaim(member) != null);
+        return isRecordMissing && attempt.index() % 2 == 0 ? groups.senior() : groups.getMembers();
     }
 
     private @Nullable Request createQueries(

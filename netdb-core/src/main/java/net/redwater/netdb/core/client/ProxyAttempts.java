@@ -130,12 +130,14 @@ final class ProxyAttempts {
     /** Decides, after a response of the replicas, whether to turn to proxies. */
     void observeDirectResponse(Attempt attempt, Response response, ReplicaGroups groups) {
         referred |= states.areReferring(groups);
-        // Swamped replicas omit most refusals, so weaker evidence counts once asking them has failed.
+        // Swamped replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
+        // from a senior, or Sybils could add three attempts to every lookup.
         boolean failed = response.timedOut()
                 || attempt.index() > 0
                 || (!response.refusals().isEmpty() && !haveQuorumsReplied(response, groups));
-        enabled |=
-                referred || (failed && states.countReferrals() > 0) || (response.timedOut() && !states.hasAnyReply());
+        enabled |= referred
+                || (failed && states.isAnyReferring(groups.senior()))
+                || (response.timedOut() && !states.hasAnyReply());
         if (enabled && !context.hotKeys().isHot(key)) {
             // The identity's other lookups need not wait for this one's result to spare the replicas.
             context.hotKeys().putKey(key, null);

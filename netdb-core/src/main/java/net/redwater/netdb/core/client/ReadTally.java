@@ -105,9 +105,9 @@ final class ReadTally {
     }
 
     Verdict getVerdict(ReplicaGroups groups, boolean timedOut) {
-        List<Contact> members = groups.getMembers();
+        boolean retried = responseCount >= 2;
         if (!timedOut) {
-            for (Contact member : members) {
+            for (Contact member : retried && canRelyOnSeniors(groups) ? groups.senior() : groups.getMembers()) {
                 // A quorum may lack a version that was saved unconfirmed, so every claim gets one chance.
                 if (findUnbackedClaim(member) != null && states.getState(member).getMissCount() == 0) {
                     return Verdict.INCOMPLETE;
@@ -118,34 +118,60 @@ final class ReadTally {
         if (Quorum.areMet(groups.getReadQuorums(), this::hasFirmAnswer)) {
             return isolated ? Verdict.UNCONFIRMED : Verdict.CONFIRMED;
         }
-        boolean retried = responseCount >= 2;
         boolean sufficient = Quorum.areMet(groups.getReadQuorums(), this::hasAnswer)
                 ? retried || timedOut
                 : retried && !isolated && isSufficientWithoutQuorums(groups, timedOut);
         return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;
     }
 
+    /** Returns whether some replica has neither answered nor refused, and is not known to be faulty or silent. */
+    boolean hasPendingReplica(ReplicaGroups groups) {
+        return findMissingStates(groups).stream().anyMatch(state -> !state.isRefusing() && !state.isSilent(false));
+    }
+
+    /** Returns whether more of the closest group than may be faulty have been asked and have given no usable answer. */
+    boolean isClosestGroupSuspect(ReplicaGroups groups) {
+        return ReplicaGroups.getWeakQuorum(groups.closest()).isMet(member -> {
+            ReplicaState state = states.getState(member);
+            return !hasAnswer(member) && (state.reply != null || state.getMissCount() > 0);
+        });
+    }
+
+    /** Otherwise each Sybil could add a round trip to the lookup, by timing out or by claiming a version in turn. */
+    private boolean canRelyOnSeniors(ReplicaGroups groups) {
+        return isClosestGroupSuspect(groups)
+                && ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::hasAnswer);
+    }
+
     private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
-        List<ReplicaState> missing = groups.getMembers().stream()
-                .filter(member -> !hasAnswer(member) && !isProvenFaulty(member))
-                .map(states::getState)
-                .toList();
-        boolean restAreSilent = missing.stream().allMatch(state -> state.isSilent(timedOut));
         if (ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::hasAnswer)) {
-            return timedOut || missing.stream().allMatch(state -> state.isRefusing() || state.isSilent(false));
+            return timedOut || isClosestGroupSuspect(groups) || !hasPendingReplica(groups);
         }
+        // The closest group may consist of Sybils, and their last relays can fake the silence of all others. So seniors
+        // that refuse or are missing are awaited through every tunnel, and never overruled by a record's absence.
+        boolean isLastResort = timedOut
+                && newestRecord != null
+                && VersionMemory.SeenVersion.of(newestRecord)
+                        .isLive(context.environment().clock());
+        if (!isLastResort && !ReplicaGroups.getWeakQuorum(groups.senior()).isMet(this::hasAnswer)) {
+            return false;
+        }
+        List<ReplicaState> missing = findMissingStates(groups);
+        boolean restAreSilent = missing.stream().allMatch(state -> state.isSilent(timedOut));
         if (ReplicaGroups.getReadQuorum(groups.closest()).isMet(this::hasAnswer)) {
-            // The closest group may consist of Sybils, so refusing seniors are awaited, and never overruled by absence.
-            return restAreSilent
-                    || (timedOut
-                            && newestRecord != null
-                            && VersionMemory.SeenVersion.of(newestRecord)
-                                    .isLive(context.environment().clock()));
+            return restAreSilent || isLastResort;
         }
         // An overloaded replica omits some refusals, so once it has been busy, its silence is no evidence.
         return restAreSilent
                 && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT).isMet(this::hasAnswer)
                 && missing.stream().allMatch(state -> !state.isBusy() && state.getMissCount() >= NO_QUORUM_MISS_COUNT);
+    }
+
+    private List<ReplicaState> findMissingStates(ReplicaGroups groups) {
+        return groups.getMembers().stream()
+                .filter(member -> !hasAnswer(member) && !isProvenFaulty(member))
+                .map(states::getState)
+                .toList();
     }
 
     private boolean hasAnswer(Contact replica) {

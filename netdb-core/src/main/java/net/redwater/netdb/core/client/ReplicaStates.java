@@ -12,7 +12,6 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** The states of all replicas that one operation has asked. */
@@ -71,18 +70,21 @@ final class ReplicaStates {
     /** Returns whether more members of both groups are busy than may be hostile. */
     boolean areOverloaded(ReplicaGroups groups) {
         return Stream.of(groups.closest(), groups.senior())
-                .allMatch(group -> new Quorum(group, ReplicaGroups.getMaxFaultCount(group) + 1)
+                .allMatch(group -> ReplicaGroups.getWeakQuorum(group)
                         .isMet(member -> getState(member).isBusy()));
     }
 
     /** Returns whether more replicas refer to proxies than may be hostile, among them a witness, which no Sybil is. */
     boolean areReferring(ReplicaGroups groups) {
         return countReferrals() > ReplicaGroups.getMaxFaultCount(groups.closest())
-                && groups.getWitnesses().stream()
-                        .anyMatch(witness -> getState(witness).isReferring());
+                && isAnyReferring(groups.getWitnesses());
     }
 
-    int countReferrals() {
+    boolean isAnyReferring(List<Contact> replicas) {
+        return replicas.stream().anyMatch(replica -> getState(replica).isReferring());
+    }
+
+    private int countReferrals() {
         int count = 0;
         for (ReplicaState state : states.values()) {
             count += state.isReferring() ? 1 : 0;

@@ -189,7 +189,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
-        if (context.membership().isIsolated()) {
+        // Sybils and their last relays can fake all the evidence below, but not an honest senior's confirmation.
+        if (context.membership().isIsolated()
+                || !ReplicaGroups.getWeakQuorum(groups.senior()).isMet(this::hasConfirmed)) {
             return false;
         }
         Predicate<Contact> isSilentOrDone = member -> hasConfirmed(member)

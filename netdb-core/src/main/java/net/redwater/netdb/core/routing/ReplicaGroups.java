@@ -42,6 +42,11 @@ public record ReplicaGroups(List<Contact> closest, List<Contact> senior) {
         return new Quorum(group, Math.max(MIN_REPLICA_COUNT, group.size() - getMaxFaultCount(group)));
     }
 
+    /** Returns f + 1 of {@code group}: the fewest members among which one is honest. */
+    public static Quorum getWeakQuorum(List<Contact> group) {
+        return new Quorum(group, getMaxFaultCount(group) + 1);
+    }
+
     public static int getMaxFaultCount(List<Contact> group) {
         return (group.size() - 1) / 3;
     }

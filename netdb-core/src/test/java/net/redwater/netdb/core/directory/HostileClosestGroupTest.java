@@ -1,0 +1,82 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The members of the closest group that are no seniors collude, and are enough for its read and write quorums. */
+class HostileClosestGroupTest {
+    private final DirectoryFixture fixture = new DirectoryFixture(24);
+    private final List<DirectoryFixture.Router> sybils = fixture.getClosest();
+    private List<DirectoryFixture.Router> seniors;
+
+    @BeforeEach
+    void makeTheClosestGroupTheYoungest() {
+        List<Contact> closest = fixture.table.getReplicas(fixture.routingKey).closest();
+        fixture.table = FloodfillTable.of(fixture.floodfills.keySet().stream()
+                .map(contact -> new Floodfill(contact, closest.contains(contact) ? 1 : 0))
+                .toList());
+        fixture.floodfills.values().forEach(DirectoryFixture.Router::restart);
+        fixture.advanceTime(4000);
+        seniors = fixture.table.getReplicas(fixture.routingKey).senior().stream()
+                .map(fixture.floodfills::get)
+                .toList();
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+    }
+
+    @Test
+    void attachmentsOfFasterSybilsDoNotDisplaceTheRecord() {
+        // A provisional answer is asked for again, and the attachment of one that claims no version proves no fault.
+        overrideLookups(
+                request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, true).encode(), new byte[100]));
+        seniors.forEach(senior -> senior.handlerOverrides.put(
+                RequestType.LOOKUP,
+                request -> senior.host
+                        .getEnvironment()
+                        .scheduler()
+                        .schedule(5, () -> senior.server.handleRequest(request))));
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void absenceIsNotReportedWithoutThreeSeniors() {
+        overrideLookups(request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false).encode(), null));
+        crashSeniors(8);
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void liveRecordIsFoundWithoutAnySenior() {
+        crashSeniors(8);
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void saveNeedsThreeSeniors() {
+        crashSeniors(5);
+        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Saved.class);
+
+        crashSeniors(6);
+        assertThat(fixture.publish(3)).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    private void overrideLookups(RequestHandler handler) {
+        sybils.forEach(sybil -> sybil.handlerOverrides.put(RequestType.LOOKUP, handler));
+    }
+
+    private void crashSeniors(int count) {
+        seniors.subList(0, count).forEach(senior -> senior.host.crashProcess());
+    }
+}
