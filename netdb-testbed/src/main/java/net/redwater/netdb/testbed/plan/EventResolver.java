@@ -113,7 +113,8 @@ final class EventResolver {
         Interval interval = event.interval();
         Origin origin = event.aged() ? Origin.AGED_SYBIL : Origin.FRESH_SYBIL;
         for (long nonce : placement.findSybilNonces(eventIndex, event, population.findMembers(Role.FLOODFILL))) {
-            int routerIndex = population.addRouter(PlannedRouter.Type.FLOODFILL, origin, interval.fromMillis());
+            int routerIndex = population.addRouter(
+                    PlannedRouter.Type.FLOODFILL, origin, interval.fromMillis(), event.minAgeMillis());
             identities.addSybil(routerIndex, nonce);
             addHostility(routerIndex, Fault.Kind.HOSTILE_FLOODFILL, interval, event.mode());
             population.addDeparture(routerIndex, interval.untilMillis());

@@ -43,11 +43,10 @@ final class Placement {
                     .limit(event.count())
                     .toList();
         }
-        long millis = event.interval().fromMillis();
         int targetCount = event.targetRanks().size();
         List<SybilGrinder.Target> targets = new ArrayList<>();
         for (int rank : event.targetRanks()) {
-            long position = getServicePosition(rank, millis);
+            long position = getServicePosition(rank, event.routingKeyAtMillis());
             long distanceToBeat = floodfills.stream()
                     .map(floodfill -> getPosition(floodfill) ^ position)
                     .min(Long::compareUnsigned)

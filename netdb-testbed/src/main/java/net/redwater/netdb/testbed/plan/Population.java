@@ -47,12 +47,17 @@ final class Population {
 
     /** Adds a router and returns its index. */
     int addRouter(PlannedRouter.Type type, Origin origin, long joinMillis) {
+        return addRouter(type, origin, joinMillis, 0);
+    }
+
+    /** Adds a router and returns its index. {@code minAgeMillis} applies to an aged Sybil only. */
+    int addRouter(PlannedRouter.Type type, Origin origin, long joinMillis, long minAgeMillis) {
         int index = routers.size();
         NetworkSettings network = scenario.network();
         RandomGenerator random = RandomStream.ROUTER_PROPERTIES.createGenerator(scenario, index);
         long optInTimeMillis = switch (origin) {
             case INITIAL -> Plan.START_MILLIS - random.nextLong(MIN_AGE_MILLIS, MAX_AGE_MILLIS);
-            case AGED_SYBIL -> measuredStartMillis + joinMillis - network.probationMillis();
+            case AGED_SYBIL -> measuredStartMillis + joinMillis - Math.max(network.probationMillis(), minAgeMillis);
             case JOINED, FRESH_SYBIL -> measuredStartMillis + joinMillis;
         };
         long clockOffsetMillis = random.nextLong(-network.clockSkewMillis(), network.clockSkewMillis() + 1);

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.scenario;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +11,7 @@ import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 /** Parses {@code [[event]]} tables. Each kind asks for its own keys only, so that any other key is refused. */
 final class EventParser {
     private static final double MAX_LOAD_FACTOR = 1000;
+    private static final long MAX_SYBIL_AGE_MILLIS = Duration.ofDays(3650).toMillis();
 
     private enum Kind {
         CRASH,
@@ -85,12 +87,22 @@ final class EventParser {
 
     private ScenarioEvent parseSybil(TomlSection section, Interval interval) {
         List<Integer> targetRanks = parseRanks(section.get("targets"));
+        boolean aged = section.getBoolean("aged", false);
+        Optional<TomlValue> age = section.find("age");
+        if (age.isPresent() && !aged) {
+            throw section.createError("age", "expected only with aged = true");
+        }
         return new ScenarioEvent.Sybil(
                 interval,
                 section.get("count").asInt(targetRanks.size(), ScenarioFile.MAX_ROUTER_COUNT),
                 targetRanks,
                 parseMode(section),
-                section.getBoolean("aged", false));
+                aged,
+                age.map(value -> value.asDurationMillis(0, MAX_SYBIL_AGE_MILLIS))
+                        .orElse(0L),
+                section.find("routing_key_at")
+                        .map(value -> value.asDurationMillis(0, durationMillis))
+                        .orElse(interval.fromMillis()));
     }
 
     private ScenarioEvent parseRetire(TomlSection section, Interval interval) {

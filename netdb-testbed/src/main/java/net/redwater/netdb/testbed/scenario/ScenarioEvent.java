@@ -25,8 +25,20 @@ public sealed interface ScenarioEvent {
     /** Routers mistreat directory requests, tunnel traffic or both, depending on the selected role. */
     record Misbehave(Interval interval, Selection selection, MisbehaviorMode mode) implements ScenarioEvent {}
 
-    /** New hostile floodfills, divided among {@code targetRanks}, arrive next to those services' routing keys. */
-    record Sybil(Interval interval, int count, List<Integer> targetRanks, MisbehaviorMode mode, boolean aged)
+    /**
+     * New hostile floodfills, divided among {@code targetRanks}, arrive next to those services' routing keys.
+     *
+     * @param minAgeMillis how long ago aged Sybils opted in, if that is longer than the probation
+     * @param routingKeyAtMillis the scenario time of the routing keys that their identities are chosen for
+     */
+    record Sybil(
+            Interval interval,
+            int count,
+            List<Integer> targetRanks,
+            MisbehaviorMode mode,
+            boolean aged,
+            long minAgeMillis,
+            long routingKeyAtMillis)
             implements ScenarioEvent {}
 
     /** New routers start from the seeds alone. */

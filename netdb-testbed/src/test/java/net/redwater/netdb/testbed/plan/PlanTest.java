@@ -81,6 +81,20 @@ class PlanTest {
     }
 
     @Test
+    void sybilsCanBeSeniorAndAimedAtTheNextEpoch() {
+        Plan plan = createPlan(
+                "at='60s', kind='rotate'",
+                "at='5s', kind='sybil', mode='drop', count=8, targets=[1], aged=true, age='400d', routing_key_at='60s'");
+        List<Floodfill> sybils = plan.getAgedSybils().get(5000L);
+        FloodfillTable table =
+                FloodfillTable.of(Stream.concat(sybils.stream(), plan.getInitialTable().getFloodfills().stream())
+                        .toList());
+
+        assertThat(table.getReplicas(getRoutingKey(plan, 1, 60_000)).senior())
+                .isEqualTo(sybils.stream().map(Floodfill::contact).toList());
+    }
+
+    @Test
     void churnReplacesRoutersAndSparesTheHostsOfServices() {
         Plan plan = createPlan("at='0s', kind='churn', role='any', percent_per_minute=10");
 

@@ -69,6 +69,7 @@ class ScenarioFileTest {
             at='1s', kind='pause', role='any', count=1, closest_to=1001 | 1001
             at='1s', kind='sybil', mode='drop', count=4, targets=[1, 1] | distinct
             at='1s', kind='sybil', mode='drop', count=1, targets=[1, 2] | count
+            at='1s', kind='sybil', mode='drop', count=1, targets=[1], age='9d' | aged = true
             at='1s', kind='retire' | exactly one
             """)
     void refusesBadEvent(String event, String expectedText) {

@@ -1,0 +1,75 @@
+package net.redwater.netdb.testbed.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Sybils next to one key neither hide nor shadow it. {@code -Dnetdb.sybilMatrix.full=true} runs all 128 cases instead of
+ * a share of them.
+ */
+class SybilMatrixTest {
+    private static final double MAX_AGED_P99_MILLIS = 3000;
+
+    /** Runs with and without Sybils draw different tunnels, which alone moves the p99 by several percent. */
+    private static final double MAX_FRESH_P99_RATIO = 1.15;
+
+    /** One cell of the matrix. Each has its own seed, and so its own network. */
+    record Attack(int count, MisbehaviorMode mode, SybilAge age, boolean nextEpoch) {
+        long getSeed() {
+            return count * 100L + List.of(MisbehaviorMode.values()).indexOf(mode) * 2L + (nextEpoch ? 1 : 0);
+        }
+
+        AttackScenario createScenario() {
+            AttackScenario scenario = AttackScenario.create(getSeed());
+            return nextEpoch
+                    ? scenario.withSybilsForNextEpoch(count, mode, age)
+                    : scenario.withSybils(count, mode, age);
+        }
+    }
+
+    static List<Attack> listAttacks() {
+        if (!Boolean.getBoolean("netdb.sybilMatrix.full")) {
+            return List.of(
+                    new Attack(60, MisbehaviorMode.MIXED, SybilAge.FRESH, false),
+                    new Attack(8, MisbehaviorMode.DROP, SybilAge.AGED, false),
+                    new Attack(8, MisbehaviorMode.STALE, SybilAge.AGED, true),
+                    new Attack(8, MisbehaviorMode.MIXED, SybilAge.AGED, false));
+        }
+        List<Attack> attacks = new ArrayList<>();
+        for (int count : List.of(3, 5, 8, 60)) {
+            for (MisbehaviorMode mode : MisbehaviorMode.values()) {
+                for (SybilAge age : List.of(SybilAge.FRESH, SybilAge.AGED)) {
+                    attacks.add(new Attack(count, mode, age, false));
+                    attacks.add(new Attack(count, mode, age, true));
+                }
+            }
+        }
+        return attacks;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listAttacks")
+    void everyLookupReturnsTheNewestVersion(Attack attack) {
+        AttackResult result = attack.createScenario().simulate();
+
+        assertThat(result.lookupCount()).isGreaterThan(3000);
+        assertThat(result.publishCount()).isGreaterThan(5);
+        assertThat(result)
+                .returns(0L, AttackResult::violationCount)
+                .returns(0L, AttackResult::failedCount)
+                .returns(0L, AttackResult::staleCount);
+        assertThat(result.p99Millis())
+                .isLessThan(
+                        attack.age() == SybilAge.FRESH
+                                ? MAX_FRESH_P99_RATIO
+                                        * AttackScenario.create(attack.getSeed())
+                                                .simulate()
+                                                .p99Millis()
+                                : MAX_AGED_P99_MILLIS);
+    }
+}
