@@ -23,3 +23,7 @@ time; the kernel had 23% of the process's CPU time.
 
 The progress lines now show the cores in use and the lateness of timers, which tell an overloaded host from a protocol
 failure.
+
+The quarter-size scenario (1,000 routers, 1,600 lookups/s) at commit d79e040 had no violation and no failed lookup, with
+a p99 of 897 ms over a floor of 675 ms. It cost 4.7 ms of CPU per lookup on 16 event loops, against 3.0 ms on 8 loops at
+an earlier commit. Waking idle loops is the suspected cause; that was not isolated.
