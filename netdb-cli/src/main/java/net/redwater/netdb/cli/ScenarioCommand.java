@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             ScenarioRunCommand.class,
             ScenarioSimulateCommand.class,
             ScenarioExploreCommand.class,
+            ScenarioBenchmarkCommand.class,
             ScenarioRunHostCommand.class,
             ScenarioGrindCommand.class,
             ScenarioMergePublishesCommand.class,

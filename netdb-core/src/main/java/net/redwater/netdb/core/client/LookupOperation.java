@@ -180,7 +180,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
             quorums.add(ReplicaGroups.getReadQuorum(groups.senior()));
         }
         claimants.values().forEach(members -> quorums.add(new Quorum(members, 1)));
-        int attachmentLimit = scheduler.getResponseCount() == 0 ? 1 : Request.MAX_ATTACHMENTS;
+        int attachmentLimit =
+                scheduler.getResponseCount() == 0 || (states.areOverloaded(groups) && claimants.size() <= 1)
+                        ? 1
+                        : Request.MAX_ATTACHMENTS;
         // Useless replies can satisfy the rules, so later attempts wait for every target, which reveals the silent
         // ones.
         boolean awaitsAll = rolledBack || scheduler.getResponseCount() >= 2;

@@ -78,6 +78,11 @@ final class Republisher {
                         () -> warnOfLapse(saved.record().getHeader().expiresAtMillis()));
             } else {
                 long backoffMillis = MIN_RETRY_DELAY_MILLIS << Math.min(failureCount++, MAX_BACKOFF_EXPONENT);
+                if (result instanceof OperationResult.Busy busy) {
+                    backoffMillis = Math.max(
+                            backoffMillis,
+                            Math.min(busy.retryAfterMillis(), MIN_RETRY_DELAY_MILLIS << MAX_BACKOFF_EXPONENT));
+                }
                 delayMillis = random.nextLong(backoffMillis, 2 * backoffMillis);
             }
             publishTimer = context.schedule(delayMillis, this::publishRecord);

@@ -27,7 +27,7 @@ final class BusyTargets {
     /** Returns the latest {@code retry_after} of {@code endpoint}, or null if it has not been busy recently. */
     @Nullable
     Integer findRetryAfterMillis(Endpoint endpoint, long nowMillis) {
-        Notice notice = notices.get(endpoint);
+        Notice notice = notices.isEmpty() ? null : notices.get(endpoint);
         return notice == null || nowMillis >= notice.expiresAtMillis() ? null : notice.retryAfterMillis();
     }
 }

@@ -42,6 +42,9 @@ final class FanOut implements Cancellable {
     private long timerAtMillis = FanOutTiming.NEVER;
     private boolean finished;
 
+    /** Whether a target is overloaded, so that the attachment is not worth its bytes until a quorum has answered. */
+    private boolean pullDeferred;
+
     /**
      * {@code endpointResolver} maps a target's index to its endpoint, or to null if it must not be queried.
      * {@code relayFlow} is the tunnel that pays for all that is sent, or null for the router's own request.
@@ -158,7 +161,9 @@ final class FanOut implements Cancellable {
             deliverResult(schedule.hasSilentTarget() && nowMillis - timeoutAtMillis <= MAX_TIMER_LAG_MILLIS);
             return;
         }
-        attachments.sendDuePulls(nowMillis);
+        if (!pullDeferred || !attachments.isIdle() || schedule.areRulesMet()) {
+            attachments.sendDuePulls(nowMillis);
+        }
         if (repliesComplete && attachments.isIdle()) {
             deliverResult(schedule.hasSilentTarget());
             return;
@@ -217,6 +222,7 @@ final class FanOut implements Cancellable {
         SentQuery query =
                 new SentQuery(this, targetIndex, Objects.requireNonNull(endpoints[targetIndex]), datagram, nowMillis);
         queries[targetIndex] = query;
+        pullDeferred |= plan.spareMask() != 0 && findRetryAfterMillis(query) != null;
         chargeQuery(query);
         dispatcher.sendQuery(query);
     }

@@ -60,7 +60,7 @@ final class QuerySchedule {
                 && !areRulesMet();
     }
 
-    private boolean areRulesMet() {
+    boolean areRulesMet() {
         for (Request.CompletionRule rule : rules) {
             if (countMissingReplies(rule, answeredMask) > 0) {
                 return false;

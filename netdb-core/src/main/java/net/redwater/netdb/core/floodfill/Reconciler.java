@@ -2,7 +2,6 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,9 +96,7 @@ final class Reconciler {
 
         void sendNextRequest() {
             listedVersions.removeIf(version -> !version.stamp().isNewerThan(store.getStamp(version.routingKey())));
-            if (store.getOccupancy() >= StorePricing.MAX_RECONCILED_OCCUPANCY) {
-                skipNewKeys();
-            }
+            listedVersions.removeIf(version -> skipIfNoRoom(version.routingKey()));
             if (writeFailed || environment.clock().getMonotonicMillis() > deadlineMillis) {
                 callback.accept(Outcome.REFUSED);
             } else if (!listedVersions.isEmpty()) {
@@ -124,15 +121,14 @@ final class Reconciler {
             }
         }
 
-        private void skipNewKeys() {
-            for (Iterator<StampedKey> iterator = listedVersions.iterator(); iterator.hasNext(); ) {
-                RoutingKey routingKey = iterator.next().routingKey();
-                if (store.findRecord(routingKey) == null) {
-                    iterator.remove();
-                    keysSkipped = true;
-                    skipListener.accept(routingKey);
-                }
+        private boolean skipIfNoRoom(RoutingKey routingKey) {
+            boolean skipped = store.getOccupancy() >= StorePricing.MAX_RECONCILED_OCCUPANCY
+                    && store.findRecord(routingKey) == null;
+            if (skipped) {
+                keysSkipped = true;
+                skipListener.accept(routingKey);
             }
+            return skipped;
         }
 
         private void sendRequest(byte[] payload, Consumer<ByteReader> attachmentHandler) {
@@ -181,6 +177,8 @@ final class Reconciler {
                 callback.accept(Outcome.FAILED);
                 return;
             }
+            // Concurrent sessions may have taken the room since these records were requested.
+            records.keySet().removeIf(this::skipIfNoRoom);
             pendingWriteCount = records.size() + 1;
             records.forEach((routingKey, record) -> store.putRecord(routingKey, record, this::handleWrite));
             handleWrite(true);

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -31,6 +32,9 @@ final class TunnelTestNetwork implements MembershipView {
 
     final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
     final VirtualScheduler scheduler = network.getScheduler();
+    /** The limit of the routers that start from now on. */
+    long bandwidthBytesPerSecond = LoadControl.UNLIMITED_BANDWIDTH;
+
     final Router origin = new Router(network.addHost());
     final Router floodfill = new Router(network.addHost());
     final List<Router> relays = new ArrayList<>();
@@ -48,6 +52,7 @@ final class TunnelTestNetwork implements MembershipView {
         final RouterIdentity identity;
         final Contact contact;
         TunnelManager manager;
+        LoadControl loadControl;
 
         Router(TestHost host) {
             this.host = host;
@@ -58,9 +63,10 @@ final class TunnelTestNetwork implements MembershipView {
         }
 
         void start() {
-            Environment environment = host.getEnvironment();
-            Exchange exchange =
-                    new Exchange(environment, PARAMETERS, identity, position -> floodfill.contact.endpoint());
+            loadControl = new LoadControl(host.getEnvironment(), PARAMETERS, bandwidthBytesPerSecond, source -> false);
+            Environment environment = host.getEnvironment().withTransport(loadControl.getTransport());
+            Exchange exchange = new Exchange(
+                    environment, PARAMETERS, identity, position -> floodfill.contact.endpoint(), loadControl);
             exchange.register(RequestType.LOOKUP, request -> {
                 servedRequests.add(request);
                 handler.handleRequest(request);

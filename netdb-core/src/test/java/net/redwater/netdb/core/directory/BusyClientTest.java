@@ -1,0 +1,103 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+
+class BusyClientTest {
+    private final DirectoryFixture fixture = new DirectoryFixture(8);
+
+    @Test
+    void unauthenticatedRefusalsOfTheHoldersGiveBusyAndNotAbsence() {
+        fixture.publish(1);
+        List<DirectoryFixture.Router> closest = fixture.getClosest();
+        closest.subList(0, 3)
+                .forEach(router -> router.handlerOverrides.put(
+                        RequestType.LOOKUP,
+                        request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false).encode(), null)));
+        closest.subList(3, 8)
+                .forEach(router -> router.host.setReceiver((source, query) -> {
+                    if (source.equals(fixture.clientRouter.contact.endpoint())) {
+                        byte[] busy = {(byte) DatagramType.BUSY.getCode(), query[1], query[2], query[3], query[4], 7};
+                        router.host.getEnvironment().transport().send(source, busy);
+                        router.host.crashProcess();
+                    }
+                }));
+
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.Busy(700));
+    }
+
+    @Test
+    void retriesOfOneIdentityAreAFractionOfItsLookups() {
+        List<IncomingRequest> queries = new ArrayList<>();
+        fixture.getClosest()
+                .forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
+                    queries.add(request);
+                    request.refuse(new DirectoryReply.Busy(500).encode());
+                }));
+        DirectoryClient client = fixture.clientRouter.factory.createClient("heavy", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            client.lookup(fixture.records.service.address(), results::add);
+            fixture.advanceTime(10);
+        }
+        fixture.advanceTime(2000);
+        assertThat(results).hasSize(100).containsOnly(new OperationResult.Busy(500));
+        assertThat(queries.size() / 8).as("attempts").isBetween(110, 121);
+
+        queries.clear();
+        fixture.lookup();
+        assertThat(queries.size() / 8).as("attempts of another identity").isGreaterThan(10);
+    }
+
+    @Test
+    void publisherPaysThePriceOfAQuorumAndNotThatOfTwoHostileReplicas() {
+        List<Integer> paidBits = new ArrayList<>();
+        List<DirectoryFixture.Router> closest = fixture.getClosest();
+        for (DirectoryFixture.Router router : closest) {
+            int priceBits = closest.indexOf(router) >= 6 ? ProofOfWork.MAX_BITS : 10;
+            router.handlerOverrides.put(RequestType.STORE, request -> {
+                int bits = ProofOfWork.countBits(fixture.records.crypto, StoreQuery.decode(request.getPayload()));
+                paidBits.add(bits);
+                if (bits < priceBits) {
+                    request.refuse(new DirectoryReply.Busy(2000, priceBits).encode());
+                } else {
+                    router.server.handleRequest(request);
+                }
+            });
+        }
+
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+        assertThat(Collections.max(paidBits)).isBetween(11, 20);
+    }
+
+    @Test
+    void workCountsForOneRoutingKeyAndOneVersionOnly() {
+        CryptoSuite crypto = fixture.records.crypto;
+        VersionStamp stamp = new VersionStamp(1, 2);
+        ProofOfWork work = new ProofOfWork(crypto, fixture.routingKey, stamp);
+        long nonce = LongStream.iterate(1, value -> value + 1)
+                .filter(value -> work.countBits(value) >= 14)
+                .findFirst()
+                .orElseThrow();
+        RoutingKey nextEpochKey = fixture.definition.getRoutingKey(
+                crypto, fixture.records.service.address().key(), 1);
+
+        assertThat(ProofOfWork.countBits(crypto, new StoreQuery(nextEpochKey, stamp, nonce)))
+                .isLessThan(14);
+        assertThat(ProofOfWork.countBits(crypto, new StoreQuery(fixture.routingKey, new VersionStamp(1, 3), nonce)))
+                .isLessThan(14);
+    }
+}

@@ -1,0 +1,61 @@
+package net.redwater.netdb.core.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.redwater.netdb.core.wire.DatagramType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BusyTest {
+    private final ExchangeNetwork network = new ExchangeNetwork(1);
+    private final ExchangeNetwork.Peer floodfill = network.floodfills.get(0);
+    private final Request request = Request.createSingle(floodfill.getContact(), ExchangeNetwork.PAYLOAD, 2000);
+    private final List<Response.Refusal> refusals = List.of(new Response.Refusal(floodfill.getContact(), 500));
+
+    @BeforeEach
+    void registerHandler() {
+        network.setHandler(1, query -> query.reply(new byte[] {1}, null));
+    }
+
+    @Test
+    void refusalBeforeTheKeyAgreementIsNeitherAnAnswerNorSilence() {
+        overloadBeforeNextQuery();
+
+        assertThat(network.sendRelayed(request)).isEqualTo(new Response(List.of(), refusals, false, false));
+    }
+
+    @Test
+    void silenceCountsAsARefusalForAWhileAfterBusy() {
+        overloadBeforeNextQuery();
+        network.sendRelayed(request);
+        floodfill.host().crashProcess();
+        network.links.getCapturedDatagrams().clear();
+
+        assertThat(network.sendRelayed(request).refusals()).isEqualTo(refusals);
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(1);
+
+        network.scheduler.advanceTime(BusyTargets.RETENTION_MILLIS);
+        assertThat(network.sendRelayed(request)).isEqualTo(new Response(List.of(), true));
+    }
+
+    @Test
+    void directRequestRetransmitsAfterBusy() {
+        overloadBeforeNextQuery();
+
+        assertThat(network.sendDirect(request).replies()).hasSize(1);
+        assertThat(network.findDatagrams(DatagramType.BUSY)).hasSize(1);
+    }
+
+    /** Precedes the next query by as many from the same source as the floodfill runs at once and queues. */
+    private void overloadBeforeNextQuery() {
+        network.links.setFilter(datagram -> {
+            network.links.setFilter(later -> true);
+            byte[] filler = new QueryDatagram(0, new byte[32], new byte[17]).encode();
+            for (int index = 0; index < 64 + 1024; index++) {
+                network.links.sendDatagram(datagram.source(), datagram.destination(), filler);
+            }
+            return true;
+        });
+    }
+}

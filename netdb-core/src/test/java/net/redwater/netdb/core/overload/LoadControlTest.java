@@ -1,0 +1,101 @@
+package net.redwater.netdb.core.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.testing.InMemoryNetwork;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.junit.jupiter.api.Test;
+
+class LoadControlTest {
+    private static final int BYTES_PER_SECOND = 128_000;
+    private static final int WIRE_BYTES = 200;
+    private static final int PAYLOAD_BYTES = WIRE_BYTES - 28;
+
+    private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
+    private final Environment environment = network.addHost().getEnvironment();
+    private final RandomGenerator random = environment.random();
+    private final LoadControl loadControl =
+            new LoadControl(environment, NetworkParameters.createDefault(1), BYTES_PER_SECOND, source -> false);
+
+    @Test
+    void transportSendsAtMostTheLimitAndABurstOfOneSecond() {
+        for (int millis = 0; millis < 10_000; millis++) {
+            loadControl.getTransport().send(drawSource(), new byte[PAYLOAD_BYTES]);
+            network.getScheduler().advanceTime(1);
+        }
+
+        assertThat(network.getCapturedDatagrams().size() * WIRE_BYTES)
+                .isBetween(10 * BYTES_PER_SECOND, 11 * BYTES_PER_SECOND);
+        assertThat(loadControl.isSaturated()).isTrue();
+    }
+
+    @Test
+    void replicationTakesTheSpareBandwidthButNoReservation() {
+        Map<TrafficClass, Double> fractions = new EnumMap<>(TrafficClass.class);
+        for (int millis = 0; millis < 30_000; millis++) {
+            for (TrafficClass trafficClass :
+                    List.of(TrafficClass.LOOKUP, TrafficClass.STORE, TrafficClass.REPLICATION)) {
+                if (offerRequest(trafficClass, random.nextLong(), drawSource())) {
+                    fractions.merge(trafficClass, WIRE_BYTES / 30.0 / BYTES_PER_SECOND, Double::sum);
+                }
+            }
+            network.getScheduler().advanceTime(1);
+        }
+
+        assertThat(fractions.get(TrafficClass.LOOKUP)).isGreaterThan(0.29);
+        assertThat(fractions.get(TrafficClass.STORE)).isGreaterThan(0.14);
+        assertThat(fractions.get(TrafficClass.REPLICATION)).isGreaterThan(0.5);
+    }
+
+    @Test
+    void onlyTheHotKeyIsOverItsFairShareAndOnlyWhileItIsHot() {
+        for (int millis = 0; millis < 3000; millis++) {
+            offerRequest(TrafficClass.LOOKUP, millis % 50 == 0 ? 2 : 1, drawSource());
+            network.getScheduler().advanceTime(1);
+        }
+        Share share = loadControl.getShare(TrafficClass.LOOKUP);
+        assertThat(share.isOverFairShare(1)).isTrue();
+        assertThat(share.isOverFairShare(2)).isFalse();
+
+        network.getScheduler().advanceTime(1000);
+        assertThat(share.isOverFairShare(1)).isFalse();
+    }
+
+    @Test
+    void portsOfOneAddressAreOneSource() {
+        int refusedCount = 0;
+        for (int millis = 0; millis < 5000; millis++) {
+            offerRequest(TrafficClass.LOOKUP, random.nextLong(), Endpoint.ofIpv4(1, millis));
+            offerRequest(TrafficClass.LOOKUP, random.nextLong(), Endpoint.ofIpv4(1, 5000 + millis));
+            if (millis > 1000
+                    && millis % 10 == 0
+                    && !offerRequest(TrafficClass.LOOKUP, random.nextLong(), drawSource())) {
+                refusedCount++;
+            }
+            network.getScheduler().advanceTime(1);
+        }
+
+        assertThat(refusedCount).isZero();
+    }
+
+    private boolean offerRequest(TrafficClass trafficClass, long key, Endpoint source) {
+        Flow flow = loadControl.createFlow(trafficClass, key, source);
+        boolean admitted = flow.admitRequest(random.nextDouble());
+        if (admitted) {
+            flow.chargeDatagram(PAYLOAD_BYTES);
+            loadControl.getTransport().send(source, new byte[PAYLOAD_BYTES]);
+        }
+        return admitted;
+    }
+
+    private Endpoint drawSource() {
+        return Endpoint.ofIpv4(random.nextInt(), 7000);
+    }
+}

@@ -1,0 +1,91 @@
+package net.redwater.netdb.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.TrafficClass;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RelayOverloadTest {
+    private static final int BYTES_PER_SECOND = 32_000;
+
+    private final TunnelTestNetwork network = new TunnelTestNetwork(0);
+
+    @BeforeEach
+    void addLimitedRelays() {
+        network.bandwidthBytesPerSecond = BYTES_PER_SECOND;
+        network.addRelays(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void fullRelayRefusesARequestAndItsTunnelLosesTheFirstRank(int hopIndex) {
+        TunnelPool pool = network.createClientPool();
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fillUplink(network.getRelay(tunnel, hopIndex));
+
+        assertThat(network.awaitResponse(tunnel, network.createRequest())).isEqualTo(Response.RELAY_BUSY);
+        assertThat(network.servedRequests).isEmpty();
+        assertThat(pool.getTunnels().get(0)).isNotEqualTo(tunnel);
+
+        network.scheduler.advanceTime(1000);
+        assertThat(network.awaitResponse(tunnel, network.createRequest()).replies())
+                .hasSize(1);
+    }
+
+    @Test
+    void refusedBuildIsReportedToTheOriginAndLeavesNoState() {
+        Set<RecordKey> firstHops = TunnelTestNetwork.getFirstHopKeys(network.createClientPool());
+        int relayedTunnelCount = network.countRelayedTunnels();
+        network.relays.stream()
+                .filter(relay -> !firstHops.contains(relay.identity.key()))
+                .forEach(this::fillUplink);
+        long buildCount = network.getStartedBuildCount();
+        TunnelPool pool = network.origin.manager.createPool(PoolKind.CLIENT);
+        network.scheduler.advanceTime(45);
+
+        assertThat(network.getStartedBuildCount() - buildCount)
+                .as("4 builds, replaced after 4 links")
+                .isGreaterThanOrEqualTo(8);
+        assertThat(network.countRelayedTunnels()).isEqualTo(relayedTunnelCount);
+        network.scheduler.advanceTime(5000);
+        assertThat(pool.getTunnels()).hasSize(4);
+    }
+
+    @Test
+    void originPaysForTheTrafficThatItMakesTheLastRelaySend() {
+        Tunnel tunnel = network.createClientPool().getTunnels().get(0);
+        TunnelTestNetwork.Router lastRelay = network.getRelay(tunnel, 2);
+        network.handler = request -> request.reply(new byte[1], new byte[Request.MAX_BLOB_BYTES]);
+        Flow otherTunnel = lastRelay.loadControl.createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1, 1));
+        List<Response> responses = new ArrayList<>();
+        int otherAdmittedCount = 0;
+        for (int index = 0; index < 200; index++) {
+            tunnel.send(network.createRequest(), responses::add);
+            network.scheduler.advanceTime(25);
+            otherAdmittedCount += otherTunnel.admitRequest(Flow.DEFAULT_RANK) ? 1 : 0;
+        }
+
+        assertThat(responses).filteredOn(Response::relayBusy).hasSizeGreaterThan(100);
+        assertThat(otherAdmittedCount).isGreaterThan(180);
+        assertThat(lastRelay.host.getCounterValue("bandwidth_dropped_datagrams"))
+                .isZero();
+    }
+
+    private void fillUplink(TunnelTestNetwork.Router relay) {
+        Endpoint sink = network.network.addHost().getEndpoint();
+        for (int byteCount = 0; byteCount < 0.9 * BYTES_PER_SECOND; byteCount += 1000) {
+            relay.loadControl.getTransport().send(sink, new byte[972]);
+        }
+    }
+}

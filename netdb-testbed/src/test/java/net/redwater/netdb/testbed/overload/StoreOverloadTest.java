@@ -1,0 +1,187 @@
+package net.redwater.netdb.testbed.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.OperationResult.Status;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.LookupQuery;
+import net.redwater.netdb.core.directory.StoreQuery;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testbed.overload.LimitedNetwork.Load;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+
+/** With 8 floodfills every key has the victim's replicas, which is the most that choosing keys can achieve. */
+class StoreOverloadTest {
+    private static final int SMALL_RECORD_LIMIT = 200;
+
+    @Test
+    void floodOfValidStoresStopsNeitherRepublishingNorLookups() {
+        LimitedNetwork fixture = new LimitedNetwork(8);
+        ServiceIdentity victim = fixture.publishService();
+        fixture.network.advanceTime(540_000);
+        StoreFlood flood = new StoreFlood(fixture, Integer.getInteger("netdb.test.hashes_per_milli", 200));
+        Results lookups = new Results();
+        Results publishes = new Results();
+        // The limit allows a store of 1 KB per 1,100 bytes, so this is 10 times the capacity.
+        Load attack = new Load(LimitedNetwork.BYTES_PER_SECOND / 110.0, flood::sendStore);
+        Load victimLookups = fixture.createLookups(10, () -> victim, lookups);
+        // Each new publisher is as urgent as one whose record is due.
+        Load republishing = new Load(
+                0.2,
+                () -> fixture.relays
+                        .get(0)
+                        .getNode()
+                        .createPublisher(victim)
+                        .publish(fixture.createBody(), publishes.startOperation(fixture.network)));
+        fixture.runLoads(30_000, attack, victimLookups, republishing);
+        fixture.network.advanceTime(10_000);
+        System.out.printf(
+                "price %d bits, %d stores admitted; lookups %s; publishes %s%n",
+                flood.highestPriceBits, flood.confirmations.size(), lookups, publishes);
+
+        assertThat(flood.highestPriceBits).isPositive();
+        assertThat(publishes.counts).containsOnlyKeys(Status.SAVED);
+        assertThat(lookups.counts).containsOnlyKeys(Status.FOUND);
+        assertConfirmedRecordsAreHeld(fixture, flood);
+    }
+
+    @Test
+    void scarceSpaceHasAPriceThatAPublisherPays() {
+        LimitedNetwork fixture = new LimitedNetwork(8, NodeOptions.UNLIMITED_BANDWIDTH, SMALL_RECORD_LIMIT);
+        StoreFlood flood = fillRecordStores(fixture);
+        long unpaidCount = LimitedNetwork.sumCounter(fixture.floodfills, "floodfill_unpaid_stores");
+
+        fixture.publishService();
+
+        assertThat(LimitedNetwork.sumCounter(fixture.floodfills, "floodfill_unpaid_stores"))
+                .isGreaterThan(unpaidCount);
+        assertConfirmedRecordsAreHeld(fixture, flood);
+    }
+
+    @Test
+    void restartedReplicaWithAFullStoreAnswersForItsKeysAndTakesTheirUpdates() {
+        LimitedNetwork fixture = new LimitedNetwork(8, NodeOptions.UNLIMITED_BANDWIDTH, SMALL_RECORD_LIMIT);
+        ServiceIdentity victim = fixture.publishService();
+        SimulatedRouter replica = fixture.floodfills.get(0);
+        int heldCount = replica.getNode().getStoredRecords().size();
+        replica.crash();
+        StoreFlood flood = fillRecordStores(fixture);
+        LimitedNetwork.restartRouter(replica, NodeOptions.UNLIMITED_BANDWIDTH, heldCount);
+        fixture.network.advanceTime(8000);
+        OperationResult.Saved saved =
+                (OperationResult.Saved) fixture.relays.get(0).publish(victim, fixture.createBody());
+        fixture.network.advanceTime(1000);
+
+        assertThat(queryReplica(fixture, replica, getRoutingKey(fixture, victim)))
+                .isEqualTo(new DirectoryReply.Answer(saved.record().getStamp(), false));
+        assertThat(queryReplica(fixture, replica, new RoutingKey(1, 2)))
+                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, false));
+        assertThat(queryReplica(
+                        fixture,
+                        replica,
+                        flood.confirmations.keySet().iterator().next()))
+                .as("reply for a key that did not fit")
+                .isEqualTo(new DirectoryReply.NotReady());
+    }
+
+    @Test
+    void emptyReplicaKeepsRoomForPaidStoresWhileItCatchesUp() {
+        LimitedNetwork fixture = new LimitedNetwork(8, NodeOptions.UNLIMITED_BANDWIDTH, SMALL_RECORD_LIMIT);
+        fillRecordStores(fixture);
+        SimulatedRouter replica = fixture.floodfills.get(0);
+        replica.eraseDisk();
+        LimitedNetwork.restartRouter(replica, NodeOptions.UNLIMITED_BANDWIDTH, 100);
+        fixture.network.advanceTime(8000);
+
+        assertThat(replica.getNode().getStoredRecords().size()).isBetween(70, 80);
+        assertThat(queryReplica(fixture, replica, new RoutingKey(1, 2)))
+                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, false));
+    }
+
+    @Test
+    void floodNeedsAFloodfillAsItsSourceAndPaysForSpace() {
+        LimitedNetwork fixture = new LimitedNetwork(8, NodeOptions.UNLIMITED_BANDWIDTH, SMALL_RECORD_LIMIT);
+        fillRecordStores(fixture);
+        byte[] payload = new StoreQuery(new RoutingKey(1, 2), new VersionStamp(3, 4)).encode(RequestType.FLOOD);
+        SimulatedRouter replica = fixture.floodfills.get(0);
+
+        assertThat(sendQuery(fixture, fixture.relays.get(0), replica, payload))
+                .isEqualTo(new DirectoryReply.NotReady());
+        assertThat(sendQuery(fixture, fixture.floodfills.get(1), replica, payload))
+                .isInstanceOfSatisfying(
+                        DirectoryReply.Busy.class,
+                        busy -> assertThat(busy.priceBits()).isPositive());
+    }
+
+    @Test
+    void storeCostsLessThanOneAndAHalfRecordsPerReplica() {
+        LimitedNetwork fixture =
+                new LimitedNetwork(48, NodeOptions.UNLIMITED_BANDWIDTH, NodeOptions.DEFAULT_MAX_RECORD_COUNT);
+        fixture.network.advanceTime(40_000);
+        long idleBytes = measureFloodfillBytes(fixture, new Load(0, () -> {}));
+        StoreFlood stores = new StoreFlood(fixture, 1);
+        long storeBytes = measureFloodfillBytes(fixture, new Load(20, stores::sendStore)) - idleBytes;
+        int copyCount =
+                stores.confirmations.values().stream().mapToInt(List::size).sum();
+        double ratio = (double) storeBytes / copyCount / StoreFlood.RECORD_BYTES;
+        System.out.printf(
+                "%d stores, %d copies, %d bytes: %.3f x replicas x size%n",
+                stores.confirmations.size(), copyCount, storeBytes, ratio);
+
+        assertThat(ratio).isBetween(0.9, 1.5);
+    }
+
+    /** Measures one period of reconciliation. */
+    private static long measureFloodfillBytes(LimitedNetwork fixture, Load load) {
+        fixture.resetMeters();
+        fixture.runLoads(35_000, load);
+        fixture.network.advanceTime(5000);
+        return fixture.floodfills.stream().mapToLong(fixture::getSentBytes).sum();
+    }
+
+    private static StoreFlood fillRecordStores(LimitedNetwork fixture) {
+        StoreFlood flood = new StoreFlood(fixture, 50);
+        fixture.runLoads(20_000, new Load(10, flood::sendStore));
+        fixture.network.advanceTime(2000);
+        return flood;
+    }
+
+    private static void assertConfirmedRecordsAreHeld(LimitedNetwork fixture, StoreFlood flood) {
+        assertThat(flood.confirmations)
+                .isNotEmpty()
+                .allSatisfy((routingKey, replicas) -> assertThat(fixture.network.resolveContacts(replicas))
+                        .allMatch(
+                                replica -> replica.getNode().getStoredRecords().containsKey(routingKey)));
+    }
+
+    private static RoutingKey getRoutingKey(LimitedNetwork fixture, ServiceIdentity service) {
+        SimulatedNetwork network = fixture.network;
+        return network.getDefinition()
+                .getRoutingKeyAt(network.getCrypto(), service.address().getKey(), network.getTimeMillis());
+    }
+
+    private static DirectoryReply queryReplica(LimitedNetwork fixture, SimulatedRouter replica, RoutingKey routingKey) {
+        return sendQuery(
+                fixture, fixture.relays.get(0), replica, new LookupQuery(routingKey, VersionStamp.NONE).encode());
+    }
+
+    private static DirectoryReply sendQuery(
+            LimitedNetwork fixture, SimulatedRouter source, SimulatedRouter replica, byte[] payload) {
+        List<Response> responses = new ArrayList<>();
+        fixture.getDirectChannel(source)
+                .send(Request.createSingle(replica.getContact(), payload, 1000), responses::add);
+        fixture.network.runUntil(() -> !responses.isEmpty(), 2000);
+        return DirectoryReply.decode(responses.get(0).replies().get(0).payload());
+    }
+}
