@@ -102,7 +102,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
                 record.getBytes(),
                 // Each replica that gets the upload floods it, which would multiply an overload.
-                attempt.index() > 0 && !states.areOverloaded(getGroups()),
+                attempt.index() > 0 && solver.getQuery().workNonce() == 0 && !states.areOverloaded(getGroups()),
                 (int) timeoutMillis);
     }
 

@@ -28,8 +28,8 @@ final class StoreHandler implements RequestHandler {
     /** The fraction of the limits on waiters and on unfinished writes from which the price rises. */
     private static final double MAX_FREE_BACKLOG = 0.5;
 
-    /** About the time in which another replica gets the upload and floods it. */
-    private static final long UPLOAD_DEFERRAL_MILLIS = 400;
+    /** Enough for a request or an upload over the slowest usual link to come first. */
+    private static final long UPLOAD_DEFERRAL_MILLIS = 200;
 
     /** The pressure of the store share from which this replica leaves the flood to others if it can. */
     private static final double DEFERRAL_PRESSURE = 0.2;

@@ -11,15 +11,15 @@ public enum TrafficClass {
     MEMBERSHIP(0.03, 600),
     /** Replies without an attachment to any router's polls and reachability tests. */
     CONTROL(0.03, 400),
-    RELAY(0.05, 400),
+    RELAY(0.03, 400),
     /** Replies to floods, and reconciliation. */
-    REPLICATION(0.15, 300),
+    REPLICATION(0.10, 300),
     /** Tables and relay samples. */
     DOWNLOAD(0.04, 200),
     /** Replies to stores, and the floods that they cause. */
-    STORE(0.15, 200),
+    STORE(0.10, 200),
     ATTESTATION(0.08, 200),
-    LOOKUP(0.30, 120),
+    LOOKUP(0.45, 120),
     PROXY(0.05, 120),
     /** Refusing every query of a tenfold overload would take more than the whole limit, so refusals have a share too. */
     REFUSAL(0.06, 20);

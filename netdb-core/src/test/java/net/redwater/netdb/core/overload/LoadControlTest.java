@@ -49,9 +49,9 @@ class LoadControlTest {
             network.getScheduler().advanceTime(1);
         }
 
-        assertThat(fractions.get(TrafficClass.LOOKUP)).isGreaterThan(0.29);
-        assertThat(fractions.get(TrafficClass.STORE)).isGreaterThan(0.14);
-        assertThat(fractions.get(TrafficClass.REPLICATION)).isGreaterThan(0.5);
+        assertThat(fractions.get(TrafficClass.LOOKUP)).isGreaterThan(0.44);
+        assertThat(fractions.get(TrafficClass.STORE)).isGreaterThan(0.09);
+        assertThat(fractions.get(TrafficClass.REPLICATION)).isGreaterThan(0.4);
     }
 
     @Test

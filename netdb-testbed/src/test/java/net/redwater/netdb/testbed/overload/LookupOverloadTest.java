@@ -25,7 +25,6 @@ class LookupOverloadTest {
     private final LimitedNetwork fixture = new LimitedNetwork(8);
     private final List<ServiceIdentity> services =
             Stream.generate(fixture::publishService).limit(40).toList();
-    
 
     @ParameterizedTest
     @ValueSource(ints = {3, 10})
@@ -97,9 +96,11 @@ class LookupOverloadTest {
     }
 
     /** Returns any service but the first, which is the hot key. */
-private ServiceIdentity drawService() { return services.get(fixture.random.nextInt(1, services.size())); }
+    private ServiceIdentity drawService() {
+        return services.get(fixture.random.nextInt(1, services.size()));
+    }
 
-private Load createLightLoad(Results results) {
+    private Load createLightLoad(Results results) {
         return fixture.createLookups(CAPACITY_PER_SECOND / 5, this::drawService, results);
     }
 

@@ -31,7 +31,7 @@ final class ForwardingTunnel extends EstablishedTunnel {
             return;
         }
         // Only the last relay can address the origin. It answers a cell that was truncated here with a refusal.
-        boolean refused = forward && body.length > CellSizes.MIN_BODY_BYTES && !service.admitCell(flow);
+        boolean refused = forward && body.length > CellSizes.MIN_BODY_BYTES && !service.admitCell(flow, body.length);
         byte[] nextBody = refused ? Arrays.copyOf(body, CellSizes.MIN_BODY_BYTES) : body;
         cipher.applyLayer(forward, sequence, nextBody);
         sendCell(forward ? outboundLink : inboundLink, sequence, nextBody);

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.tunnel.link.BuildRequest;
+import net.redwater.netdb.core.tunnel.link.CellSizes;
 import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
 import net.redwater.netdb.core.tunnel.link.LinkTable;
@@ -120,8 +121,9 @@ public final class RelayService {
     }
 
     /** Returns whether a forward cell gets bandwidth, for itself and for what it causes. */
-    boolean admitCell(Flow flow) {
-        boolean admitted = flow.admitRequest(Flow.DEFAULT_RANK);
+    boolean admitCell(Flow flow, int bodyBytes) {
+        // Large cells carry stores, which cost more than lookups and can wait.
+        boolean admitted = flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
         if (!admitted) {
             refusedCellCounter.increment();
         }

@@ -37,7 +37,7 @@ final class TerminatingTunnel extends EstablishedTunnel {
             return;
         }
         resetIdleTimeout();
-        if (!service.getExchange().canRelay() || (!minimumSize && !service.admitCell(flow))) {
+        if (!service.getExchange().canRelay() || (!minimumSize && !service.admitCell(flow, body.length))) {
             sendFrame(Frame.createRefusal(sequence));
         } else if (frame.type() == FrameType.PROBE) {
             sendFrame(frame);
