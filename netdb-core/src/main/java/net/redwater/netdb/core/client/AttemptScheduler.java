@@ -152,7 +152,8 @@ final class AttemptScheduler {
         if (++relayRefusalCount <= FREE_RELAY_REFUSAL_COUNT) {
             scheduleRetry(0);
         } else {
-            retryWithinBudget(RELAY_RETRY_AFTER_MILLIS, new OperationResult.Busy(RELAY_RETRY_AFTER_MILLIS));
+            // The pool replaces tunnels that keep refusing, so waiting is worthwhile even without budget.
+scheduleRetry(RELAY_RETRY_AFTER_MILLIS * (context.retryBudget().acquireRetry() ? 1 : 3) / 2);
         }
     }
 

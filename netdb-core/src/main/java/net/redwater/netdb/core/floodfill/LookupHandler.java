@@ -77,7 +77,6 @@ final class LookupHandler {
         if (!request.requestAdmission(query.routingKey().suffix())) {
             return;
         }
-        answerCounter.increment();
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         request.reply(
                 encoder.apply(new DirectoryReply.Answer(stamp, readiness == Readiness.PROVISIONAL)),
