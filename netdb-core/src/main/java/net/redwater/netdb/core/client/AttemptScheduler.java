@@ -153,7 +153,7 @@ final class AttemptScheduler {
             scheduleRetry(0);
         } else {
             // The pool replaces tunnels that keep refusing, so waiting is worthwhile even without budget.
-scheduleRetry(RELAY_RETRY_AFTER_MILLIS * (context.retryBudget().acquireRetry() ? 1 : 3) / 2);
+            scheduleRetry(RELAY_RETRY_AFTER_MILLIS * (context.retryBudget().acquireRetry() ? 1 : 3) / 2);
         }
     }
 

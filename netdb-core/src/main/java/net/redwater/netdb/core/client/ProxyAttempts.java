@@ -129,6 +129,8 @@ final class ProxyAttempts {
 
     /** Decides, after a response of the replicas, whether to turn to proxies. */
     void observeDirectResponse(Attempt attempt, Response response, ReplicaGroups groups) {
+        exhausted |=
+                context.membership().getTable().size() <= groups.getMembers().size();
         referred |= states.areReferring(groups);
         // Swamped replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
         // from a senior, or Sybils could add three attempts to every lookup.
