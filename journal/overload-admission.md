@@ -1,0 +1,60 @@
+# Admission under overload
+
+## Problem
+
+Without admission, hot-key.toml made one floodfill send 2,082 KB/s into a link of at most 512. Its replies were dropped, so it
+looked silent: 25,972 lookups were unconfirmed, and promise 3 was broken 856 times.
+
+## Refusals are not cheap
+
+An answer costs 75 bytes, about 175 with its part of the record. The smallest refusal costs 34. Refusing every query would leave
+71% of the link for answers at 3x, and nothing at 10x (calculated). So refusals have a share of 6%, and a fan-out reads a
+floodfill's silence as a refusal for 8 s after one.
+
+## Answers are not lookups
+
+A lookup needs 5 answers, so replicas that each admit a random tenth complete almost none. Lookups found per second, with 8
+floodfills at 128 KB/s:
+
+| Version | 1.1x | 3x | 10x |
+|---|---|---|---|
+| Score = key usage x source usage x rank | 679 | 425 | 347 |
+| Usage counts only above twice the mean; records are pulled after the quorum; one attachment per retry; proxies merged in | 628 | 548 | 520 |
+| No free retry where no proxy exists | 689 | 631 | 621 |
+
+The changes of the second row were not measured separately. In the first version, the noise in the usage of light keys presumably
+outweighed the rank, which is the only term that all replicas share.
+
+Beside a hot key, the p99 of other keys was 1,590 ms (at 32 KB/s), because the controller reacted only once the share had
+overflowed. Lowering the cutoff from a pressure of 0.7 on gave 724 ms, against 708 without the hot key.
+
+The first version of deferred pulls left a deadline in the past and looped for ever.
+
+## hot-key.toml in the simulator
+
+| Version | Failed lookups | Failed publishes | Promise 1 | Promise 3 |
+|---|---|---|---|---|
+| No admission | 168,466 | 17,800 | 157,834 | 856 |
+| Admission | 162,447 | 21,486 | 152,281 | 0 |
+| With proxies, and the second row above | 9,321 | 5,186 | 7,383 | 0 |
+| Lookups reserve 45% instead of 30%; relays refuse large cells first; paid retries upload once | 2,353 | 6,665 | 1,799 | 0 |
+| A lookup that relays refuse waits when it has no retry budget, instead of ending | 649 | 4,787 | 478 | 0 |
+
+Other work was merged between these runs. The target of no violation is missed. All remaining failures are in the surge of
+stores, and most of those sampled are refusals by relays. Every publish builds tunnels and is retried, so those are the next thing
+to limit. The same surge at 600 routers fails nothing, and could not rank the last versions.
+
+## Processor
+
+A signal from the host's event loop was rejected: the loop reads at most 256 datagrams a turn, so its timers stay punctual with
+a full socket buffer. Instead the core yields after 64 key agreements and queues the rest. That kept 92% at 3x and 77% at 10x of
+11,910 queries/s, on a loaded machine. Each shed query costs about 2 microseconds to receive. A socket filter that drops queries in
+the kernel might close the gap, and was not tried. A first run on a core that other processes shared got 55% of it, and 2,700/s.
+
+## Proof of work
+
+Honest demand does not fall with the price, so a surge of updates would push it to the maximum for nothing. Early updates
+therefore offer at most 14 bits at first. Reconciliation carries no proof, so it stops taking new keys at 75% of the record store.
+Giving it extra room instead would only have moved the limit that an attacker fills. A catch-up remembers the keys that it left
+out in a Bloom filter, and answers for all others. Checking the room only before a fetch was not enough: 7 concurrent sessions
+filled the store to 100%.
