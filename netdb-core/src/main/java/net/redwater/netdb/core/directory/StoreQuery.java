@@ -26,7 +26,7 @@ public record StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNon
         ByteReader reader = RequestType.createReader(payload);
         StoreQuery query = new StoreQuery(
                 RoutingKey.read(reader), VersionStamp.read(reader), reader.getRemaining() == 0 ? 0 : reader.readLong());
-        
+        reader.requireEnd();
         return query;
     }
 

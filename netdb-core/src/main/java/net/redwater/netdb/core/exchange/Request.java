@@ -27,7 +27,7 @@ public record Request(
     public static final int MAX_TIMEOUT_MILLIS = 3000;
 
     /** The largest payload of a query or a reply. */
-    public static final int MAX_PAYLOAD_BYTES = 1100;
+    public static final int MAX_PAYLOAD_BYTES = 1024;
 
     /** The largest attachment or upload. */
     public static final int MAX_BLOB_BYTES = 6144;

@@ -54,7 +54,7 @@ final class UploadSender {
             return;
         }
         Iterator<WaitingTarget> targets = waitingByIndex.values().iterator();
-        int roundSize = uploadToAll ? Request.MAX_TARGETS : Math.max(Integer.getInteger("netdb.flooders", 1), copyCount);
+        int roundSize = uploadToAll ? Request.MAX_TARGETS : Math.max(1, copyCount);
         for (int count = 0; count < roundSize && targets.hasNext(); count++) {
             if (relayFlow != null) {
                 if (relayFlow.isExhausted()) {
@@ -70,7 +70,7 @@ final class UploadSender {
             copyCountByIndex[target.query().targetIndex()]++;
             target.request().sendFragments(transport, target.query().endpoint(), DatagramType.UPLOAD, upload);
         }
-        nextRoundAtMillis = uploadToAll || copyCount < Integer.getInteger("netdb.flooders", 1) ? nowMillis : nowMillis + ROUND_INTERVAL_MILLIS;
+        nextRoundAtMillis = uploadToAll ? nowMillis : nowMillis + ROUND_INTERVAL_MILLIS;
     }
 
     long getNextDeadlineMillis() {

@@ -1,7 +1,5 @@
 package net.redwater.netdb.core.floodfill;
 
-import java.util.Arrays;
-import net.redwater.netdb.core.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -55,13 +53,11 @@ final class Flooder {
             activeFloodCount--;
             return;
         }
-        boolean pushed = Boolean.getBoolean("netdb.push");
-        byte[] offer = query.encode(RequestType.FLOOD);
-        byte[] payload = pushed ? new ByteWriter().writeBytes(Arrays.copyOf(offer, 41)).writeBytes(record.getBytes()).toByteArray() : offer;
+        byte[] payload = query.encode(RequestType.FLOOD);
         List<Request.Target> targets = peers.stream()
                 .map(peer -> new Request.Target(peer, payload, false))
                 .toList();
-        channel.send(new Request(targets, List.of(), 0, pushed ? null : record.getBytes(), true, TIMEOUT_MILLIS), response -> {
+        channel.send(new Request(targets, List.of(), 0, record.getBytes(), true, TIMEOUT_MILLIS), response -> {
             List<Contact> remainingPeers = new ArrayList<>(peers);
             for (Response.Reply reply : response.replies()) {
                 DirectoryReply outcome = DirectoryReply.decode(reply.payload());

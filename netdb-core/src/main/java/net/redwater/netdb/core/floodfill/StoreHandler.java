@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.floodfill;
 
-import java.util.Arrays;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.ProofOfWork;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -136,11 +135,6 @@ final class StoreHandler implements RequestHandler {
 
     private void requestUploadIfMissing(Waiter waiter) {
         if (store.isMissing(waiter.query.routingKey(), waiter.query.stamp())) {
-            byte[] payload = waiter.request.getPayload();
-            if (payload.length > 41) {
-                handleUpload(waiter, Arrays.copyOfRange(payload, 41, payload.length));
-                return;
-            }
             waiter.request.requestUpload(upload -> handleUpload(waiter, upload));
         }
     }
