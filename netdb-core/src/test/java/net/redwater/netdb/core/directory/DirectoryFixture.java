@@ -39,6 +39,7 @@ import net.redwater.netdb.core.wire.RequestType;
 /** Floodfills with a fixed table, and a client router whose tunnels are direct channels with different names. */
 final class DirectoryFixture {
     static final int MAX_RECORD_COUNT = 300;
+    private static final int RELAY_ATTACHMENT_LIMIT = 4;
 
     final TestRecords records = new TestRecords("service");
     final InMemoryNetwork network = new InMemoryNetwork(1, records.crypto);
@@ -212,7 +213,16 @@ final class DirectoryFixture {
 
         @Override
         public Cancellable send(Request request, Consumer<Response> callback) {
-            return channel.send(request, callback);
+            int attachmentLimit = Math.min(request.attachmentLimit(), RELAY_ATTACHMENT_LIMIT);
+            return channel.send(
+                    new Request(
+                            request.targets(),
+                            request.rules(),
+                            attachmentLimit,
+                            request.upload(),
+                            request.uploadToAll(),
+                            request.timeoutMillis()),
+                    callback);
         }
     }
 }

@@ -103,8 +103,12 @@ final class RouterMachine {
     void importFloodfills(List<Floodfill> floodfills) {
         Instance current = instance;
         if (current != null) {
-            long nowMillis = current.process().getWallTimeMillis();
-            current.process().runTask(() -> current.node().getMembership().importFloodfills(floodfills, nowMillis));
+            // In the past on every clock, and equal on all routers: a new router adopts only entries that most agree
+            // on.
+            long activationMillis =
+                    Plan.START_MILLIS - context.plan.getScenario().network().clockSkewMillis();
+            current.process()
+                    .runTask(() -> current.node().getMembership().importFloodfills(floodfills, activationMillis));
         }
     }
 

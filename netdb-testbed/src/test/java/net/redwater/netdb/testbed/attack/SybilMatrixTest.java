@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -38,7 +39,7 @@ class SybilMatrixTest {
                     new Attack(60, MisbehaviorMode.MIXED, SybilAge.FRESH, false),
                     new Attack(8, MisbehaviorMode.DROP, SybilAge.AGED, false),
                     new Attack(8, MisbehaviorMode.STALE, SybilAge.AGED, true),
-                    new Attack(8, MisbehaviorMode.MIXED, SybilAge.AGED, false));
+                    new Attack(60, MisbehaviorMode.MIXED, SybilAge.AGED, false));
         }
         List<Attack> attacks = new ArrayList<>();
         for (int count : List.of(3, 5, 8, 60)) {
@@ -50,6 +51,16 @@ class SybilMatrixTest {
             }
         }
         return attacks;
+    }
+
+    /** The documented limit. It also shows that the matrix exposes every router, late ones included, to the Sybils. */
+    @Test
+    void eightSybilsAsOldAsTheSeniorsFailEveryLookup() {
+        AttackResult result = AttackScenario.create(1)
+                .withSybils(8, MisbehaviorMode.NOT_FOUND, SybilAge.SENIOR)
+                .simulate();
+
+        assertThat(result.failedCount()).isPositive().isEqualTo(result.lookupCount());
     }
 
     @ParameterizedTest
