@@ -177,7 +177,7 @@ final class ProxyAttempts {
     void recordResult(boolean confirmed) {
         if (confirmed && (referred || answeringProxy != null)) {
             context.hotKeys().putKey(key, answeringProxy);
-        } else if (enabled) {
+        } else if (enabled && !referred) {
             context.hotKeys().removeKey(key);
         }
     }

@@ -27,6 +27,9 @@ public interface IncomingRequest {
     /** Answers with a reply that does not count toward the completion rules. Under overload it may be omitted. */
     void refuse(byte[] payload);
 
+    /** Refuses with a BUSY datagram, as a failed admission does. */
+    void shedQuery();
+
     /** Asks for the request's upload. {@code callback} runs at most once, and never after the query is answered. */
     void requestUpload(Consumer<byte[]> callback);
 }

@@ -11,7 +11,6 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
-import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
@@ -126,8 +125,7 @@ public final class FloodfillServer implements RequestHandler {
         ReadinessTracker readinessTracker =
                 new ReadinessTracker(environment, network.parameters(), membership, placement, reconciler);
         Flooder flooder = new Flooder(environment.scheduler(), directChannel, placement, store);
-        ReferralPolicy referralPolicy =
-                new ReferralPolicy(environment.clock(), loadControl.getShare(TrafficClass.LOOKUP));
+        ReferralPolicy referralPolicy = new ReferralPolicy(environment.clock(), loadControl, membership);
         Attester attester = new Attester(
                 environment,
                 network.parameters().networkId(),

@@ -43,7 +43,12 @@ final class LookupHandler {
 
     void handleLookup(IncomingRequest request) {
         LookupQuery query = LookupQuery.decode(request.getPayload());
-        boolean referral = referralPolicy.shouldRefer(query.routingKey());
+        ReferralPolicy.Action action = referralPolicy.selectAction(query.routingKey());
+        if (action == ReferralPolicy.Action.SHED) {
+            request.shedQuery();
+            return;
+        }
+        boolean referral = action == ReferralPolicy.Action.ANSWER_AND_REFER;
         answerQuery(request, query, answer -> {
             answerCounter.increment();
             if (referral) {

@@ -2,34 +2,69 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.HashMap;
 import java.util.Map;
-import net.redwater.netdb.core.overload.Share;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.LoadControl;
+import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
 
-/** Decides for which keys a replica refers clients to proxies: those that were over their fair share a moment ago. */
+/** Decides for which keys a replica sends clients to proxies: those that were over their fair share a moment ago. */
 final class ReferralPolicy {
+    /** What to do with one lookup query. */
+    enum Action {
+        ANSWER,
+        ANSWER_AND_REFER,
+        SHED
+    }
+
     /** Congestion comes in bursts, and a client needs the referrals of several replicas at once. */
-    private static final long RETENTION_MILLIS = 5000;
+    private static final long REFERRAL_MILLIS = 5000;
+
+    /** A longer queue makes replies late, and the resulting hedges and retransmissions displace the attestations. */
+    private static final long MAX_QUEUE_DELAY_MILLIS = 50;
+
+    private static final long SHEDDING_MILLIS = 1000;
+
+    /** In a smaller table there are too few proxies to do better than the replicas. */
+    private static final int MIN_SHEDDING_TABLE_SIZE = 48;
 
     private static final int MAX_KEY_COUNT = 64;
 
-    private final Clock clock;
-    private final Share lookupShare;
-    private final Map<RoutingKey, Long> expiryMillisByKey = new HashMap<>();
-
-    ReferralPolicy(Clock clock, Share lookupShare) {
-        this.clock = clock;
-        this.lookupShare = lookupShare;
+    private static final class HotKey {
+        long referredUntilMillis;
+        long shedUntilMillis = Long.MIN_VALUE;
     }
 
-    boolean shouldRefer(RoutingKey routingKey) {
-        if (!expiryMillisByKey.isEmpty()) {
-            long nowMillis = clock.getMonotonicMillis();
-            expiryMillisByKey.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
+    private final Clock clock;
+    private final LoadControl loadControl;
+    private final MembershipView membership;
+    private final Map<RoutingKey, HotKey> hotKeys = new HashMap<>();
+
+    ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership) {
+        this.clock = clock;
+        this.loadControl = loadControl;
+        this.membership = membership;
+    }
+
+    Action selectAction(RoutingKey routingKey) {
+        boolean overFairShare = loadControl.getShare(TrafficClass.LOOKUP).isOverFairShare(routingKey.suffix());
+        if (!overFairShare && hotKeys.isEmpty()) {
+            return Action.ANSWER;
         }
-        if (lookupShare.isOverFairShare(routingKey.suffix()) && expiryMillisByKey.size() < MAX_KEY_COUNT) {
-            expiryMillisByKey.put(routingKey, clock.getMonotonicMillis() + RETENTION_MILLIS);
+        long nowMillis = clock.getMonotonicMillis();
+        hotKeys.values().removeIf(entry -> entry.referredUntilMillis <= nowMillis);
+        if (overFairShare && hotKeys.size() < MAX_KEY_COUNT) {
+            hotKeys.computeIfAbsent(routingKey, unused -> new HotKey()).referredUntilMillis =
+                    nowMillis + REFERRAL_MILLIS;
         }
-        return !expiryMillisByKey.isEmpty() && expiryMillisByKey.containsKey(routingKey);
+        HotKey hotKey = hotKeys.get(routingKey);
+        if (hotKey == null) {
+            return Action.ANSWER;
+        }
+        if (loadControl.getQueueDelayMillis() > MAX_QUEUE_DELAY_MILLIS
+                && membership.getTable().size() >= MIN_SHEDDING_TABLE_SIZE) {
+            hotKey.shedUntilMillis = nowMillis + SHEDDING_MILLIS;
+        }
+        return nowMillis < hotKey.shedUntilMillis ? Action.SHED : Action.ANSWER_AND_REFER;
     }
 }

@@ -52,6 +52,11 @@ public final class LoadControl {
         return uplink.isSaturated(environment.clock().getMonotonicMillis());
     }
 
+    /** Returns how long a link at the bandwidth limit would take to send all that has been sent or offered. */
+    public double getQueueDelayMillis() {
+        return uplink.getQueueDelayMillis(environment.clock().getMonotonicMillis());
+    }
+
     public double getBytesPerMilli() {
         return uplink.getBytesPerMilli();
     }

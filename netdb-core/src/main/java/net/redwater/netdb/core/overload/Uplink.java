@@ -70,6 +70,10 @@ final class Uplink implements Transport {
                 sentBytes.getLevelBytes(nowMillis) / bytesPerMilli - BURST_ALLOWANCE_MILLIS);
     }
 
+    double getQueueDelayMillis(long nowMillis) {
+        return Math.max(committedBytes.getLevelBytes(nowMillis), sentBytes.getLevelBytes(nowMillis)) / bytesPerMilli;
+    }
+
     boolean isSaturated(long nowMillis) {
         return sentBytes.getLevelBytes(nowMillis) > SATURATED_BACKLOG_MILLIS * bytesPerMilli;
     }
