@@ -18,8 +18,8 @@ import net.redwater.netdb.testbed.simulator.SimulationOptions;
  * @param events the insides of the inline tables that are added to the scenario's events
  */
 record AttackScenario(long seed, List<String> events) {
-    /** When attackers arrive. The run lasts longer than the 60 s in which stores still reach the former replicas. */
-    private static final String ARRIVAL = "at = '0s'";
+    /** The run lasts longer than the 60 s in which stores still reach the former replicas. */
+    private static final String SYBIL_EVENT_PREFIX = "at = '0s', kind = 'sybil'";
 
     private static final String ROTATION_TIME = "'40s'";
 
@@ -41,6 +41,10 @@ record AttackScenario(long seed, List<String> events) {
     AttackScenario withSybilsForNextEpoch(int count, MisbehaviorMode mode, SybilAge age) {
         return withEvent("kind = 'rotate', at = " + ROTATION_TIME)
                 .withEvent(formatSybilEvent(count, mode, age) + ", routing_key_at = " + ROTATION_TIME);
+    }
+
+    AttackScenario withoutSybils() {
+        return new AttackScenario(seed, events.stream().filter(event -> !event.startsWith(SYBIL_EVENT_PREFIX)).toList());
     }
 
     AttackScenario withEvent(String event) {
@@ -80,7 +84,7 @@ record AttackScenario(long seed, List<String> events) {
     }
 
     private static String formatSybilEvent(int count, MisbehaviorMode mode, SybilAge age) {
-        return "%s, kind = 'sybil', targets = [1], count = %d, mode = '%s', %s"
-                .formatted(ARRIVAL, count, mode.name().toLowerCase(Locale.ROOT), age.getEventKeys());
+        return "%s, targets = [1], count = %d, mode = '%s', %s"
+                .formatted(SYBIL_EVENT_PREFIX, count, mode.name().toLowerCase(Locale.ROOT), age.getEventKeys());
     }
 }

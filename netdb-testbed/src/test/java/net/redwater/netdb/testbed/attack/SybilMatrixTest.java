@@ -78,7 +78,7 @@ class SybilMatrixTest {
                 .isLessThan(
                         attack.age() == SybilAge.FRESH
                                 ? MAX_FRESH_P99_RATIO
-                                        * AttackScenario.create(attack.getSeed())
+                                        * attack.createScenario().withoutSybils()
                                                 .simulate()
                                                 .p99Millis()
                                 : MAX_AGED_P99_MILLIS);
