@@ -44,7 +44,11 @@ record AttackScenario(long seed, List<String> events) {
     }
 
     AttackScenario withoutSybils() {
-        return new AttackScenario(seed, events.stream().filter(event -> !event.startsWith(SYBIL_EVENT_PREFIX)).toList());
+        return new AttackScenario(
+                seed,
+                events.stream()
+                        .filter(event -> !event.startsWith(SYBIL_EVENT_PREFIX))
+                        .toList());
     }
 
     AttackScenario withEvent(String event) {

@@ -78,7 +78,8 @@ class SybilMatrixTest {
                 .isLessThan(
                         attack.age() == SybilAge.FRESH
                                 ? MAX_FRESH_P99_RATIO
-                                        * attack.createScenario().withoutSybils()
+                                        * attack.createScenario()
+                                                .withoutSybils()
                                                 .simulate()
                                                 .p99Millis()
                                 : MAX_AGED_P99_MILLIS);
