@@ -7,6 +7,7 @@ import java.util.Optional;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,13 @@ final class AttemptScheduler {
     private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 24;
 
+    /** The delays grow, and add up to about 3.4 s. */
+    private static final int MAX_DEFERRAL_COUNT = 16;
+
     /** Moving to each other tunnel of a pool costs no retry budget. */
     private static final int FREE_RELAY_REFUSAL_COUNT = 3;
 
-    private static final long RELAY_RETRY_AFTER_MILLIS = 1000;
+    private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
     /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
     interface Operation {
@@ -55,6 +59,7 @@ final class AttemptScheduler {
     private boolean waitingForTunnel;
     private boolean stopped;
     private int responseCount;
+    private int deferralCount;
     private int relayRefusalCount;
 
     AttemptScheduler(ClientContext context, Operation operation) {
@@ -93,7 +98,7 @@ final class AttemptScheduler {
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
         if (relayRefusalCount > 0) {
-            return new OperationResult.Busy(RELAY_RETRY_AFTER_MILLIS);
+            return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
         }
         String message;
         if (context.membership().isIsolated()) {
@@ -109,6 +114,10 @@ final class AttemptScheduler {
     }
 
     private void sendAttempt() {
+        if (context.environment().scheduler().isOverloaded()) {
+            deferAttempt();
+            return;
+        }
         Tunnel tunnel = context.membership().isReady() ? selectTunnel() : null;
         waitingForTunnel = tunnel == null;
         if (tunnel == null) {
@@ -137,6 +146,15 @@ final class AttemptScheduler {
         });
     }
 
+    /** Waits for this router's thread to catch up. If it does not, an operation that has sent nothing is shed. */
+    private void deferAttempt() {
+        if (++deferralCount > MAX_DEFERRAL_COUNT && sentAttempts.isEmpty()) {
+            operation.finish(new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS));
+        } else {
+            scheduleAttempt(context.environment().random().nextLong(deferralCount * Scheduler.MAX_LAG_MILLIS));
+        }
+    }
+
     private void handleResponse(Attempt attempt, Request request, Response response) {
         responseCount++;
         long minDelayMillis = operation.handleResponse(attempt, request, response);
@@ -153,7 +171,7 @@ final class AttemptScheduler {
             scheduleRetry(0);
         } else {
             // The pool replaces tunnels that keep refusing, so waiting is worthwhile even without budget.
-            scheduleRetry(RELAY_RETRY_AFTER_MILLIS * (context.retryBudget().acquireRetry() ? 1 : 3) / 2);
+            scheduleRetry(BUSY_RETRY_AFTER_MILLIS * (context.retryBudget().acquireRetry() ? 1 : 3) / 2);
         }
     }
 

@@ -50,7 +50,6 @@ final class LookupHandler {
         }
         boolean referral = action == ReferralPolicy.Action.ANSWER_AND_REFER;
         answerQuery(request, query, answer -> {
-            answerCounter.increment();
             if (referral) {
                 referralCounter.increment();
             }

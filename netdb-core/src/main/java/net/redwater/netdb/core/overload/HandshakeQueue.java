@@ -55,6 +55,13 @@ final class HandshakeQueue {
         return queue.size() < CAPACITY / activeIndexes.size() && queue.add(task);
     }
 
+    /** Makes sure that a timer runs soon, because the scheduler measures its lag only then. */
+    void refreshLag() {
+        if (!yielding) {
+            yieldToHost();
+        }
+    }
+
     private void yieldToHost() {
         yielding = true;
         long yieldedAtMillis = getNowMillis();

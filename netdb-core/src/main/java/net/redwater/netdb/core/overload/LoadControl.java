@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -17,6 +18,7 @@ public final class LoadControl {
 
     private static final int MIN_RETRY_AFTER_MILLIS = 500;
     private static final int MAX_RETRY_AFTER_MILLIS = 2500;
+    private static final long MAX_HANDSHAKE_LAG_MILLIS = 5 * Scheduler.MAX_LAG_MILLIS;
 
     private final Environment environment;
     private final boolean portsIgnored;
@@ -93,6 +95,11 @@ public final class LoadControl {
      * if the processor is overloaded.
      */
     public boolean submitHandshake(Endpoint source, Runnable task) {
+        // The queue bounds only this router's own backlog, but the thread may be behind for other reasons.
+        if (environment.scheduler().getLagMillis() > MAX_HANDSHAKE_LAG_MILLIS && !isFloodfill.test(source)) {
+            handshakes.refreshLag();
+            return false;
+        }
         if (handshakes.acquireInlineSlot()) {
             task.run();
             return true;

@@ -3,6 +3,22 @@ package net.redwater.netdb.core.runtime;
 /** Runs tasks on the router's thread, by monotonic time. */
 @FunctionalInterface
 public interface Scheduler {
+    /** Well below every protocol timeout. */
+    long MAX_LAG_MILLIS = 50;
+
     /** Runs {@code task} once after {@code delayMillis}, and never before this call returns. */
     Cancellable schedule(long delayMillis, Runnable task);
+
+    /** Returns how late timers have recently run. That is 0 in virtual time. */
+    default long getLagMillis() {
+        return 0;
+    }
+
+    /**
+     * Returns whether this thread is behind with its work. Replies then look lost although they are only queued, and
+     * hedges and rebuilds would keep it behind for good; see journal/processor-overload.md.
+     */
+    default boolean isOverloaded() {
+        return getLagMillis() > MAX_LAG_MILLIS;
+    }
 }

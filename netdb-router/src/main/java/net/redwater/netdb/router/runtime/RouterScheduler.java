@@ -22,6 +22,11 @@ public final class RouterScheduler implements Scheduler, Executor, AutoCloseable
         return timers.schedule(delayMillis, () -> runUnlessClosed(task));
     }
 
+    @Override
+    public long getLagMillis() {
+        return timers.getLagMillis();
+    }
+
     /** Queues {@code task} from any thread. It is discarded if the router or its loop stops first. */
     @Override
     public void execute(Runnable task) {

@@ -22,11 +22,17 @@ final class TimerQueue {
     private final EventLoop eventLoop;
     private final Consumer<Runnable> taskRunner;
     private final Map<Long, Bucket> bucketsByDeadline = new HashMap<>();
+    private long lagMillis;
 
     /** {@code taskRunner} runs a task and handles its exceptions, so that one cannot drop the rest of a bucket. */
     TimerQueue(EventLoop eventLoop, Consumer<Runnable> taskRunner) {
         this.eventLoop = eventLoop;
         this.taskRunner = taskRunner;
+    }
+
+    /** Returns how late the most recent timers ran. */
+    long getLagMillis() {
+        return lagMillis;
     }
 
     Cancellable schedule(long delayMillis, Runnable task) {
@@ -56,6 +62,7 @@ final class TimerQueue {
         private void runTimers() {
             // Removed first: a task that reschedules itself without delay must not starve the sockets.
             bucketsByDeadline.remove(deadlineMillis);
+            lagMillis = SystemClock.INSTANCE.getMonotonicMillis() - deadlineMillis;
             while (sentinel.isLinked()) {
                 Timer timer = sentinel.next;
                 timer.unlink();

@@ -30,6 +30,11 @@ public interface RouterHost {
     /** Runs {@code task} at {@code timeMicros}, or soon if that has passed, and never before this call returns. */
     Cancellable scheduleAt(long timeMicros, Runnable task);
 
+    /** Returns how late timers have recently run. That is 0 in virtual time. */
+    default long getLagMillis() {
+        return 0;
+    }
+
     RandomGenerator getRandom();
 
     CryptoSuite getCrypto();

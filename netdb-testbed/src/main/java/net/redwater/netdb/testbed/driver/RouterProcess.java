@@ -45,6 +45,11 @@ public final class RouterProcess implements Clock, Scheduler {
         return timer;
     }
 
+    @Override
+    public long getLagMillis() {
+        return host.getLagMillis();
+    }
+
     /** Returns {@code disk} with callbacks that wait while the process is paused, and never run after it is killed. */
     public Storage mountDisk(Storage disk) {
         return new Storage() {

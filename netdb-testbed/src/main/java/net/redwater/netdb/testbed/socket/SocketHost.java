@@ -28,7 +28,7 @@ import net.redwater.netdb.testbed.scenario.Scenario;
 /** The event loops, sockets and databases of one process. */
 public final class SocketHost implements ScenarioHost, AutoCloseable {
     /** Each database has one writer thread. The value must not depend on options, which a restart may change. */
-    private static final int ROUTERS_PER_DATABASE = 256;
+    private static final int ROUTERS_PER_DATABASE = 1024;
 
     private final HostLayout layout;
     private final Path dataDirectory;

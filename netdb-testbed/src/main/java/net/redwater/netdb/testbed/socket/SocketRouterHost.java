@@ -62,6 +62,11 @@ final class SocketRouterHost implements RouterHost {
     }
 
     @Override
+    public long getLagMillis() {
+        return scheduler.getLagMillis();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return loop.getRandom();
     }
