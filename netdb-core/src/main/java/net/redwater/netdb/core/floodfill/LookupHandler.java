@@ -50,6 +50,7 @@ final class LookupHandler {
         }
         boolean referral = action == ReferralPolicy.Action.ANSWER_AND_REFER;
         answerQuery(request, query, answer -> {
+            answerCounter.increment();
             if (referral) {
                 referralCounter.increment();
             }
