@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** The attempts of one lookup that go to proxies instead of replicas: when to make one, and to whom. */
 final class ProxyAttempts {
     private static final int MIN_RANK_LIMIT = 64;
+
+    /** One batch a second from each of this many proxies takes about half of a replica's 128 KB/s. */
+    private static final int MAX_RANK_LIMIT = 448;
+
     private static final int FIRST_PROXY_COUNT = 2;
     private static final int RETRY_PROXY_COUNT = 3;
 
@@ -35,6 +39,7 @@ final class ProxyAttempts {
     private static final int MAX_CONSECUTIVE_COUNT = 3;
 
     private static final int ASSUMED_WINDOW_MILLIS = 500;
+    private static final int CROWDED_WINDOW_MILLIS = 1200;
     private static final long MIN_TRANSFER_MILLIS = 550;
 
     private final ClientContext context;
@@ -51,7 +56,7 @@ final class ProxyAttempts {
     private boolean enabled;
     private boolean referred;
 
-    /** Whether no floodfill was left to ask, as in a network that consists of the replicas. */
+    /** Whether no floodfill was left to ask, as in a small network. */
     private boolean exhausted;
 
     private boolean firstReplyDistrusted;
@@ -113,7 +118,7 @@ final class ProxyAttempts {
 
     /** Allows for the batch window, the pacing of replies, and the round trips of query, attestation and pull. */
     long getHedgeDelayMillis(Attempt attempt) {
-        return windowMillis * 3L / 2
+        return windowMillis * 7L / 4
                 + Math.max(MIN_TRANSFER_MILLIS, attempt.tunnel().getRoundTripMillis() * 5 / 4);
     }
 
@@ -129,8 +134,9 @@ final class ProxyAttempts {
 
     /** Decides, after a response of the replicas, whether to turn to proxies. */
     void observeDirectResponse(Attempt attempt, Response response, ReplicaGroups groups) {
-        exhausted |=
-                context.membership().getTable().size() <= groups.getMembers().size();
+        if (context.membership().getTable().size() <= groups.getMembers().size()) {
+            return; // Every floodfill is a replica.
+        }
         referred |= states.areReferring(groups);
         // Swamped replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
         // from a senior, or Sybils could add three attempts to every lookup.
@@ -200,11 +206,15 @@ final class ProxyAttempts {
                 return List.of(known.contact());
             }
         }
+        if (!askedProxies.isEmpty() && rankLimit > MIN_RANK_LIMIT) {
+            // The crowd is spreading and windows are growing. An early hedge would take a second proxy's capacity.
+            windowMillis = CROWDED_WINDOW_MILLIS;
+        }
         int count = askedProxies.size() < FIRST_PROXY_COUNT ? FIRST_PROXY_COUNT : RETRY_PROXY_COUNT;
         return ranking.drawProxies(
                 context.environment().random(),
                 firstReplyDistrusted ? RETRY_PROXY_COUNT + 1 : count,
-                rankLimit,
+                Math.min(rankLimit, MAX_RANK_LIMIT),
                 isEligible);
     }
 

@@ -64,6 +64,7 @@ final class LookupHandler {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }
+        referralPolicy.recordAttestQuery(query.challenge().routingKey());
         answerQuery(request, query.toLookupQuery(), answer -> {
             attestationCounter.increment();
             return attester.createReply(request.getSource(), query.challenge(), answer);

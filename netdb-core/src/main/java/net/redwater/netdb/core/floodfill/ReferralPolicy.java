@@ -33,6 +33,7 @@ final class ReferralPolicy {
     private static final class HotKey {
         long referredUntilMillis;
         long shedUntilMillis = Long.MIN_VALUE;
+        long proxiedUntilMillis = Long.MIN_VALUE;
     }
 
     private final Clock clock;
@@ -52,7 +53,7 @@ final class ReferralPolicy {
             return Action.ANSWER;
         }
         long nowMillis = clock.getMonotonicMillis();
-        hotKeys.values().removeIf(entry -> entry.referredUntilMillis <= nowMillis);
+        hotKeys.values().removeIf(entry -> Math.max(entry.referredUntilMillis, entry.proxiedUntilMillis) <= nowMillis);
         if (overFairShare && hotKeys.size() < MAX_KEY_COUNT) {
             hotKeys.computeIfAbsent(routingKey, unused -> new HotKey()).referredUntilMillis =
                     nowMillis + REFERRAL_MILLIS;
@@ -65,6 +66,17 @@ final class ReferralPolicy {
                 && membership.getTable().size() >= MIN_SHEDDING_TABLE_SIZE) {
             hotKey.shedUntilMillis = nowMillis + SHEDDING_MILLIS;
         }
-        return nowMillis < hotKey.shedUntilMillis ? Action.SHED : Action.ANSWER_AND_REFER;
+        if (nowMillis < hotKey.shedUntilMillis) {
+            return Action.SHED;
+        }
+        return nowMillis < hotKey.referredUntilMillis ? Action.ANSWER_AND_REFER : Action.ANSWER;
+    }
+
+    /** Keeps a hot key sheddable while its crowd is at the proxies, because that crowd can return all at once. */
+    void recordAttestQuery(RoutingKey routingKey) {
+        HotKey hotKey = hotKeys.get(routingKey);
+        if (hotKey != null) {
+            hotKey.proxiedUntilMillis = clock.getMonotonicMillis() + REFERRAL_MILLIS;
+        }
     }
 }
