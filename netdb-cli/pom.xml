@@ -99,7 +99,8 @@
         <version>3.6.1</version>
         <configuration>
           <!-- Each test class starts its own network, so they run in parallel where there are enough cores. -->
-          <forkCount>0.25C</forkCount>
+          <forkCount>0.125C</forkCount>
+          <includeJUnit5Engines>junit-jupiter</includeJUnit5Engines>
           <systemPropertyVariables>
             <netdb.launcher>${project.basedir}/../packaging/bin/netdb</netdb.launcher>
           </systemPropertyVariables>
