@@ -66,6 +66,11 @@ public record HostsFile(List<Endpoint> firstEndpoints, int localIndex) implement
     }
 
     private static Endpoint parseEndpoint(String text) throws UnknownHostException {
+        InetSocketAddress address = parseHostAndPort(text);
+        return Endpoint.of(new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort()));
+    }
+
+    private static InetSocketAddress parseHostAndPort(String text) {
         URI uri = URI.create("udp://" + text);
         if (uri.getHost() == null || uri.getUserInfo() != null || !text.equals(uri.getRawAuthority())) {
             throw new IllegalArgumentException("expected HOST or HOST:FIRST_PORT");
@@ -74,6 +79,6 @@ public record HostsFile(List<Endpoint> firstEndpoints, int localIndex) implement
         if (port == 0) {
             throw new IllegalArgumentException("expected a port from 1 to 65535");
         }
-        return Endpoint.of(new InetSocketAddress(InetAddress.getByName(uri.getHost()), port));
+        return InetSocketAddress.createUnresolved(uri.getHost(), port);
     }
 }

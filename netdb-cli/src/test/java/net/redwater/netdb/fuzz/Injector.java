@@ -1,0 +1,26 @@
+package net.redwater.netdb.fuzz;
+
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+/** Feeds malformed input to the routers of one simulated network, between {@link #start} and {@link #stop}. */
+abstract class Injector implements NodeCustomizer {
+    /** The floodfill that misbehaves, where only one does. */
+    static final int FAULTY_ROUTER_INDEX = 0;
+
+    private Mutator mutator = new Mutator(new byte[0]);
+
+    final void start(byte[] input) {
+        mutator = new Mutator(input);
+    }
+
+    final void stop() {
+        start(new byte[0]);
+    }
+
+    final Mutator getMutator() {
+        return mutator;
+    }
+
+    /** Called between the steps of the workload, for input that is not an edit of a message in transit. */
+    void injectInput(SimulatedNetwork network) {}
+}

@@ -1,0 +1,64 @@
+package net.redwater.netdb.fuzz;
+
+import net.redwater.netdb.router.toml.ConfigurationException;
+import java.util.List;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import java.util.stream.Stream;
+/**
+ * The table of stateless parsers. Those that need a key or a router's state, such as the parsers of tunnel frames,
+ * reconciliation replies and stored versions, are reached through {@link NetworkTarget}.
+ */
+final class Parsers {
+    static final List<Parser> BINARY = Stream.of(
+            "core.wire.DatagramType#of", "core.wire.RequestType#of", "core.wire.Endpoint#read",
+            "core.crypto.HandshakeMessage#decode",
+            "core.record.SignedRecord#decode", "core.record.RecordHeader#read", "core.record.RouterRecord#decode",
+            "core.record.ServiceRecord#decode", "core.record.EntryPoint#read", "core.record.RecordOptions#read",
+            "core.routing.ReplicaRange#read",
+            "core.exchange.QueryDatagram#decode", "core.exchange.ReplyDatagram#decode", "core.exchange.BusyDatagram#decode",
+            "core.exchange.FragmentRequest#decode", "core.exchange.BlobFragment#decode", "core.exchange.QueryPlaintext#decode",
+            "core.exchange.FanOutPlan#decode", "core.exchange.FanOutResult#decode",
+            "core.membership.MembershipMessage#read", "core.membership.Announcement#decode", "core.membership.Announcement#decodeList",
+            "core.membership.Gossip#decode", "core.membership.ProbeReply#decode", "core.membership.Vote#decode",
+            "core.membership.Roster#decodeMembers", "core.membership.RosterDelta#decode",
+            "core.membership.Enrollment$StoredEntry#decode", "core.membership.FormerMembers$FormerMember#decode",
+            "core.tunnel.FirstHop#read", "core.tunnel.FirstHopSet#decodeHops", "core.tunnel.link.BuildRequest#decode",
+            "core.tunnel.link.LinkId#read", "core.tunnel.onion.HopInstruction#decode",
+            "core.directory.LookupQuery#decode", "core.directory.StoreQuery#decode", "core.directory.DirectoryReply#decode",
+            "core.attestation.AttestQuery#decode", "core.attestation.AttestReply#decode", "core.attestation.Attestation#read",
+            "core.attestation.ProxyQuery#decode", "core.attestation.ProxyAnswer#decode",
+            "core.floodfill.ReconcileQuery#decode", "core.floodfill.FetchQuery#decode", "core.floodfill.BucketDigests#read",
+            "core.floodfill.StampedKey#read",
+            "core.client.VersionMemory$Index#decode", "core.presence.DialBackOrder#decode",
+            "testbed.history.OperationLog#decode", "testbed.history.Increment#decode", "testbed.multihost.RunIdentity#decode")
+            .map(reference -> Parser.find(reference, MalformedMessageException.class, ""))
+            .toList();
+
+    static final List<Parser> TEXT = List.of(
+            findValueParser("core.record.RecordKey#parse", ValidTexts.ROUTER_KEY),
+            findValueParser("core.record.ServiceAddress#parse", ValidTexts.SERVICE_ADDRESS),
+            findValueParser("core.record.LookupTarget#parse", ValidTexts.SERVICE_ADDRESS),
+            findValueParser("router.toml.Durations#parseMillis", "90s"),
+            findValueParser("router.config.EndpointText#parse", "[::1]:7650"),
+            findValueParser("router.config.EndpointText#parseDestination", "127.0.0.1:7650"),
+            findValueParser("router.config.ContactText#parse", ValidTexts.CONTACT),
+            findValueParser("router.http.PublishRequest#parse", ValidTexts.PUBLISH_REQUEST),
+            findValueParser("testbed.multihost.HostsFile#parseHostAndPort", "localhost:10000"),
+            findValueParser("cli.ServiceRecordOptions#parseEntryPoint", ValidTexts.ROUTER_KEY + ":7"),
+            findFileParser("router.config.ServiceKeyFile#parse", ValidTexts.SERVICE_KEY),
+            findFileParser("router.config.RouterConfigFile#mapConfig", ValidTexts.ROUTER_CONFIG),
+            findFileParser("router.config.NetworkFileMapper#mapDefinition", ValidTexts.NETWORK),
+            findFileParser("testbed.scenario.ScenarioFile#parse", ValidTexts.readScenario("faults")),
+            findFileParser("testbed.scenario.ScenarioFile#parse", ValidTexts.readScenario("hot-key")),
+            findFileParser("testbed.scenario.ScenarioFile#parse", ValidTexts.readScenario("redwater")));
+
+    private Parsers() {}
+
+    private static Parser findValueParser(String reference, String validInput) {
+        return Parser.find(reference, IllegalArgumentException.class, validInput);
+    }
+
+    private static Parser findFileParser(String reference, String validInput) {
+        return Parser.find(reference, ConfigurationException.class, validInput);
+    }
+}

@@ -1,0 +1,33 @@
+package net.redwater.netdb.fuzz;
+
+import java.util.function.BiConsumer;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+/** Edits the keys and values that a restarting router loads from its disk. */
+final class StorageInjector extends Injector {
+    @Override
+    public Environment customizeEnvironment(int routerIndex, Environment environment) {
+        Storage disk = environment.storage();
+        Storage storage = new Storage() {
+            @Override
+            public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
+                Mutator mutator = getMutator();
+                disk.load(table, (key, value) -> visitor.accept(
+                        mutator.readInt(8) == 1 ? mutator.mutateMessage(key) : key,
+                        mutator.readInt(2) == 1 ? mutator.mutateMessage(value) : value));
+            }
+
+            @Override
+            public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
+                disk.put(table, key, value, callback);
+            }
+
+            @Override
+            public void delete(Table table, byte[] key) {
+                disk.delete(table, key);
+            }
+        };
+        return new Environment(environment.clock(), environment.scheduler(), environment.random(), environment.crypto(),
+                environment.transport(), storage, environment.metrics());
+    }
+}

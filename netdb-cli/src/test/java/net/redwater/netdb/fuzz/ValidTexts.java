@@ -1,0 +1,69 @@
+package net.redwater.netdb.fuzz;
+
+import java.nio.ByteBuffer;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.router.config.ContactText;
+import net.redwater.netdb.core.wire.Endpoint;
+import java.nio.file.Files;
+import java.io.IOException;
+import net.redwater.netdb.core.record.Identity;
+import java.nio.file.Path;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import java.io.UncheckedIOException;
+/** A valid example of each text format, from which mutation starts. */
+final class ValidTexts {
+    static final String ROUTER_KEY = "0123456789abcdef".repeat(4);
+    static final String SERVICE_KEY = "netdb-service-key:1:" + "00".repeat(Identity.SEED_BYTES) + ":8a9136aa";
+    static final String SERVICE_ADDRESS = ServiceKeyFile.parse(SERVICE_KEY).address().toString();
+    static final String CONTACT = formatContact(1);
+
+    static final String PUBLISH_REQUEST = """
+            {"key": "%s", "options": {"port": "80"},
+             "entry_points": [{"gateway": "%s", "tunnel_id": 7, "expires_at": "2027-01-31T12:00:00Z"}]}
+            """.formatted(SERVICE_KEY, ROUTER_KEY);
+
+    static final String ROUTER_CONFIG = """
+            floodfill = "auto"
+            bandwidth_kbytes_per_second = 256
+            max_record_count = 10000
+            udp_listen = "0.0.0.0:7650"
+            udp_advertise = "127.0.0.1:7650"
+            reachability = "public"
+            api_listen = "[::1]:7651"
+            """;
+
+    static final String NETWORK = """
+            format_version = 1
+            network_id = "0123456789abcdef"
+            probation = "2h"
+            service_lifetime = "10m"
+            router_lifetime = "1h"
+            max_clock_skew = "60s"
+            rotation_period = "24h"
+            rotation_spread = "1h"
+            address_prefix_rules = false
+            seeds = ["%s"]
+            """.formatted(CONTACT) + formatFounder(1) + formatFounder(2) + formatFounder(3) + formatFounder(4);
+
+    private ValidTexts() {}
+
+    static String readScenario(String name) {
+        try {
+            return Files.readString(Path.of("..", "scenarios", name + ".toml")).replaceAll("#.*", "");
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static String formatFounder(int index) {
+        return "[[founder]]\ncontact = \"" + formatContact(index) + "\"\nopt_in_time = \"2020-01-01T00:00:00Z\"\n";
+    }
+
+    private static String formatContact(int index) {
+        byte[] seed = ByteBuffer.allocate(Identity.SEED_BYTES).putInt(index).array();
+        return ContactText.format(Contact.of(
+                RouterIdentity.derive(new StandardCryptoSuite(), seed), Endpoint.ofIpv4(0x7f000001, 7650 + index)));
+    }
+}
