@@ -21,3 +21,10 @@ two Bloom filters of 2 KiB, picks dialers outside them, and checks again when th
 the result is "unknown", and the router stays a client: a missing relay costs less than one that fails every tunnel.
 
 `PresenceTest` covers both cases against a modelled NAT, with 64 and with 4 floodfills. No real NAT has been tried.
+
+## Small networks
+
+With 4 to 50 floodfills no floodfill qualified as a dialer, so no volunteer became a relay. Dial-backs from relays alone
+would not start: a new network has none. The forwarder therefore also selects among the routers that it has recently
+tested. Their orders proved their addresses, and a firewalled router can still dial. Such dialers may have left, so the
+forwarder now waits for the dialer's reply; before, a silent dialer or a refusal counted as evidence of a firewall.

@@ -32,7 +32,7 @@ final class RouterSettingsOptions {
     @Option(
             names = "--public",
             description =
-                    "Declare the UDP port open instead of testing it. A small network has too few floodfills for the test.")
+                    "Declare the UDP port open instead of testing it. The first router to join a small network has no peer for the test.")
     private boolean declaredPublic;
 
     @Option(

@@ -7,7 +7,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 
-/** Tests whether an endpoint of this router receives datagrams from floodfills to which the router has not sent. */
+/** Tests whether an endpoint of this router receives datagrams from peers to which the router has not sent. */
 final class DialBackCheck {
     private static final int PAIR_COUNT = 3;
     private static final long TIMEOUT_MILLIS = 4000;
@@ -16,7 +16,7 @@ final class DialBackCheck {
     enum Outcome {
         RECEIVED,
         NOT_RECEIVED,
-        /** Too few floodfills could dial, as in a small network, where a router sends to all of them regularly. */
+        /** Too few peers could dial to which this router has not sent. */
         INCONCLUSIVE
     }
 
@@ -25,7 +25,7 @@ final class DialBackCheck {
     private final Consumer<Outcome> callback;
     private final long nonce;
     private Cancellable timer = Cancellable.NONE;
-    private int forwarderReplyCount;
+    private int acceptedOrderCount;
     private boolean finished;
 
     DialBackCheck(PresenceContext context, RecentDestinations recentDestinations, Consumer<Outcome> callback) {
@@ -35,26 +35,29 @@ final class DialBackCheck {
         nonce = context.environment().random().nextLong();
     }
 
-    /** Orders a dial-back through each of several disjoint pairs of floodfills; one honest pair is enough. */
+    /**
+     * Orders a dial-back through each of several pairs of a forwarder and a dialer; one honest pair is enough. In a
+     * small network a router sends to all floodfills regularly, so there the forwarder selects another router to dial.
+     */
     void start(Endpoint endpoint) {
         List<Contact> dialers =
                 context.selectFloodfills(PAIR_COUNT, floodfill -> !recentDestinations.mayContain(floodfill.endpoint()));
-        List<Contact> forwarders = context.selectFloodfills(dialers.size(), floodfill -> !dialers.contains(floodfill));
+        List<Contact> forwarders = context.selectFloodfills(PAIR_COUNT, floodfill -> !dialers.contains(floodfill));
         byte[] encryptionKey = context.identity().encryptionKeyPair().getPublicKey();
         for (int index = 0; index < forwarders.size(); index++) {
-            DialBackOrder order = new DialBackOrder(dialers.get(index).getPosition(), endpoint, encryptionKey, nonce);
+            Contact floodfill = index < dialers.size() ? dialers.get(index) : forwarders.get(index);
+            DialBackOrder order = new DialBackOrder(floodfill.getPosition(), endpoint, encryptionKey, nonce);
             context.channel()
                     .send(
                             order.createRequest(RequestType.DIAL_BACK_REQUEST, forwarders.get(index)),
-                            response ->
-                                    forwarderReplyCount += response.replies().size());
+                            response -> acceptedOrderCount += DialBackOrder.isAccepted(response) ? 1 : 0);
         }
         timer = context.environment()
                 .scheduler()
                 .schedule(
                         forwarders.isEmpty() ? 0 : TIMEOUT_MILLIS,
                         () -> finishTest(
-                                2 * forwarderReplyCount > PAIR_COUNT ? Outcome.NOT_RECEIVED : Outcome.INCONCLUSIVE));
+                                2 * acceptedOrderCount > PAIR_COUNT ? Outcome.NOT_RECEIVED : Outcome.INCONCLUSIVE));
     }
 
     /** Call it before the dial-back is answered, because the reply makes {@code source} a recent destination. */
@@ -64,7 +67,7 @@ final class DialBackCheck {
         }
         if (recentDestinations.mayContain(source)) {
             // Other traffic has opened the NAT for this dialer since the order, so its pair shows nothing.
-            forwarderReplyCount--;
+            acceptedOrderCount--;
         } else {
             finishTest(Outcome.RECEIVED);
         }

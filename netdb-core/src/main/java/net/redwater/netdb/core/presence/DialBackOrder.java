@@ -1,8 +1,10 @@
 package net.redwater.netdb.core.presence;
 
+import java.util.Arrays;
 import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -12,7 +14,8 @@ import net.redwater.netdb.core.wire.RequestType;
 /**
  * The upload of both steps that lead to a dial-back.
  *
- * @param floodfillPosition in the first step the floodfill that is to dial, in the second the one that forwards
+ * @param floodfillPosition in the first step the floodfill that is to dial, or the forwarder if that is to select a
+ *     dialer; in the second step the forwarder
  * @param endpoint the endpoint under test
  * @param nonce proves to the tested router that a dial-back belongs to its current test
  */
@@ -25,6 +28,15 @@ record DialBackOrder(long floodfillPosition, Endpoint endpoint, byte[] encryptio
         return order;
     }
 
+    /** Returns the reply which says that the dial-back was sent. A refusal is empty. */
+    static byte[] encodeAcceptance() {
+        return new ByteWriter(1).writeBoolean(true).toByteArray();
+    }
+
+    static boolean isAccepted(Response response) {
+        return response.replies().stream().anyMatch(reply -> Arrays.equals(reply.payload(), encodeAcceptance()));
+    }
+
     byte[] encode() {
         ByteWriter writer = new ByteWriter().writeLong(floodfillPosition);
         endpoint.write(writer);
@@ -35,7 +47,6 @@ record DialBackOrder(long floodfillPosition, Endpoint endpoint, byte[] encryptio
     Request createRequest(RequestType type, Contact floodfill) {
         Request.Target target =
                 new Request.Target(floodfill, type.createWriter().toByteArray(), false);
-        return new Request(
-                List.of(target), List.of(), 0, encode(), true, 2 * PresenceContext.ROUND_TRIP_TIMEOUT_MILLIS);
+        return new Request(List.of(target), List.of(), 0, encode(), true, Request.MAX_TIMEOUT_MILLIS);
     }
 }

@@ -60,7 +60,7 @@ record FloodfillPolicy(FloodfillMode mode, long bandwidthBytesPerSecond, long ma
 
     private @Nullable String findUnmetEntryRequirement(Observations observations) {
         if (observations.reachability() == Reachability.UNKNOWN) {
-            return "too few floodfills could test reachability; set reachability = \"public\" if the UDP port is open";
+            return "too few routers could test reachability; set reachability = \"public\" if the UDP port is open";
         }
         // Two routers that are each within half of the skew of the median are within the skew of each other.
         if (Math.abs(observations.clockOffsetMillis()) > maxClockSkewMillis / 2) {

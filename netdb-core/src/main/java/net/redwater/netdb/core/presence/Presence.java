@@ -69,8 +69,9 @@ public final class Presence implements RelaySource {
     /** Registers the handlers that every router needs; {@code storedRecords} is empty unless it is a floodfill. */
     public void registerHandlers(
             BiConsumer<RequestType, RequestHandler> registry, Supplier<Collection<SignedRecord>> storedRecords) {
-        new RelaySampleServer(context, storedRecords).registerHandlers(registry);
-        new ReachabilityServer(context).registerHandlers(registry);
+        RelaySampleServer sampleServer = new RelaySampleServer(context, storedRecords);
+        sampleServer.registerHandlers(registry);
+        new ReachabilityServer(context, sampleServer::getRelays).registerHandlers(registry);
         registry.accept(RequestType.DIAL_BACK, monitor::handleDialBack);
     }
 

@@ -1,17 +1,22 @@
 package net.redwater.netdb.core.presence;
 
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A floodfill's part in other routers' reachability tests. It forwards an order only for the proven address of its
+ * A router's part in other routers' reachability tests. It forwards an order only for the proven address of its
  * sender, and dials only on the order of a floodfill whose address is proven, so a test cannot be aimed at a third
  * party (R13).
  */
@@ -22,10 +27,12 @@ final class ReachabilityServer {
     private static final RecordKey UNKNOWN_ROUTER_KEY = new RecordKey(0, 0, 0, 0);
 
     private final PresenceContext context;
+    private final DialerPool dialers;
     private int pendingRequestCount;
 
-    ReachabilityServer(PresenceContext context) {
+    ReachabilityServer(PresenceContext context, Supplier<List<Contact>> relays) {
         this.context = context;
+        dialers = new DialerPool(context.environment(), relays);
     }
 
     void registerHandlers(BiConsumer<RequestType, RequestHandler> registry) {
@@ -43,15 +50,36 @@ final class ReachabilityServer {
     private void handleDialBackRequest(IncomingRequest request) {
         request.requestUpload(upload -> {
             DialBackOrder order = DialBackOrder.decode(upload);
-            Floodfill dialer = context.membership().getTable().findFloodfill(order.floodfillPosition());
-            if (dialer == null || !order.endpoint().equals(request.getSource())) {
+            Contact dialer = null;
+            if (order.endpoint().equals(request.getSource())) {
+                dialers.addTestedRouter(createContact(order));
+                dialer = findDialer(order);
+            }
+            if (dialer == null) {
                 request.refuse(new byte[0]);
                 return;
             }
             DialBackOrder forwardedOrder = new DialBackOrder(
                     context.identity().key().getPosition(), order.endpoint(), order.encryptionKey(), order.nonce());
-            sendOnBehalf(request, forwardedOrder.createRequest(RequestType.DIAL_BACK_FORWARD, dialer.contact()));
+            // A silent dialer must not look like a firewall, so the reply waits for the dialer's.
+            sendOnBehalf(
+                    request,
+                    forwardedOrder.createRequest(RequestType.DIAL_BACK_FORWARD, dialer),
+                    DialBackOrder::isAccepted);
         });
+    }
+
+    private @Nullable Contact findDialer(DialBackOrder order) {
+        if (order.floodfillPosition() == context.identity().key().getPosition()) {
+            return dialers.selectDialer(contact -> !contact.endpoint().equals(order.endpoint())
+                    && context.membership().getTable().findFloodfill(contact.getPosition()) == null);
+        }
+        Floodfill floodfill = context.membership().getTable().findFloodfill(order.floodfillPosition());
+        return floodfill == null ? null : floodfill.contact();
+    }
+
+    private static Contact createContact(DialBackOrder order) {
+        return new Contact(UNKNOWN_ROUTER_KEY, order.encryptionKey(), order.endpoint());
     }
 
     private void handleDialBackForward(IncomingRequest request) {
@@ -62,23 +90,31 @@ final class ReachabilityServer {
                 request.refuse(new byte[0]);
                 return;
             }
-            Contact testedRouter = new Contact(UNKNOWN_ROUTER_KEY, order.encryptionKey(), order.endpoint());
             byte[] payload = RequestType.DIAL_BACK
                     .createWriter()
                     .writeLong(order.nonce())
                     .toByteArray();
             sendOnBehalf(
-                    request, Request.createSingle(testedRouter, payload, PresenceContext.ROUND_TRIP_TIMEOUT_MILLIS));
+                    request,
+                    Request.createSingle(createContact(order), payload, PresenceContext.ROUND_TRIP_TIMEOUT_MILLIS),
+                    response -> true);
         });
     }
 
-    private void sendOnBehalf(IncomingRequest incomingRequest, Request outgoingRequest) {
+    private void sendOnBehalf(
+            IncomingRequest incomingRequest, Request outgoingRequest, Predicate<Response> isAccepted) {
         if (pendingRequestCount == MAX_PENDING_REQUESTS) {
             incomingRequest.refuse(new byte[0]);
             return;
         }
         pendingRequestCount++;
-        context.channel().send(outgoingRequest, response -> pendingRequestCount--);
-        incomingRequest.reply(new byte[0], null);
+        context.channel().send(outgoingRequest, response -> {
+            pendingRequestCount--;
+            if (isAccepted.test(response)) {
+                incomingRequest.reply(DialBackOrder.encodeAcceptance(), null);
+            } else {
+                incomingRequest.refuse(new byte[0]);
+            }
+        });
     }
 }

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.RequestType;
@@ -35,6 +36,14 @@ final class RelaySampleServer {
     /** Returns whether the floodfill's pool was ready. */
     static boolean isServed(Response.Reply reply) {
         return Arrays.equals(reply.payload(), encodeReply(true));
+    }
+
+    /** Returns the relays of the pool, or none while it is not ready. */
+    List<Contact> getRelays() {
+        List<RelayRecord> relays = pool.findRelays();
+        return relays == null
+                ? List.of()
+                : relays.stream().map(RelayRecord::contact).toList();
     }
 
     void registerHandlers(BiConsumer<RequestType, RequestHandler> registry) {

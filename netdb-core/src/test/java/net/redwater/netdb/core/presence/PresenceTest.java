@@ -32,6 +32,33 @@ class PresenceTest {
     }
 
     @Test
+    void otherRoutersDialBackInASmallNetwork() {
+        NatNetwork network = new NatNetwork(4);
+        network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO).filtering = true;
+        network.scheduler.advanceTime(15_000);
+        NatRouter filtered = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        filtered.filtering = true;
+        network.scheduler.advanceTime(15_000);
+        NatRouter open = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        network.scheduler.advanceTime(15_000);
+
+        assertThat(filtered.node.getStatus().reachability()).isEqualTo(Reachability.FIREWALLED);
+        assertThat(open.node.getStatus().role()).isEqualTo(NodeStatus.Role.RELAY);
+    }
+
+    @Test
+    void crashedDialerDoesNotCountAsAFirewall() {
+        NatNetwork network = new NatNetwork(4);
+        NatRouter dialer = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        network.scheduler.advanceTime(15_000);
+        dialer.host.crashProcess();
+        NatRouter open = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);
+        network.scheduler.advanceTime(15_000);
+
+        assertThat(open.node.getStatus().reachability()).isEqualTo(Reachability.UNKNOWN);
+    }
+
+    @Test
     void openNatMappingsInASmallNetworkDoNotCountAsReachability() {
         NatNetwork network = new NatNetwork(4);
         NatRouter filtered = network.addRouter(Reachability.UNKNOWN, FloodfillMode.AUTO);

@@ -14,6 +14,8 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReachabilityTest {
     private final ExchangeNetwork network = new ExchangeNetwork(6);
@@ -30,7 +32,8 @@ class ReachabilityTest {
     @BeforeEach
     void registerServers() {
         for (Peer floodfill : network.floodfills) {
-            new ReachabilityServer(createContext(network, floodfill)).registerHandlers(floodfill.exchange()::register);
+            new ReachabilityServer(createContext(network, floodfill), List::of)
+                    .registerHandlers(floodfill.exchange()::register);
         }
         network.origin.exchange().register(RequestType.DIAL_BACK, monitor::handleDialBack);
     }
@@ -77,10 +80,12 @@ class ReachabilityTest {
         assertThat(failedNonces).hasSize(2);
     }
 
-    @Test
-    void dialBackCannotBeAimedAtAThirdParty() {
+    /** Index 0 is the forwarder, which then selects the dialer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void dialBackCannotBeAimedAtAThirdParty(int dialerIndex) {
         DialBackOrder order = new DialBackOrder(
-                network.floodfills.get(1).getContact().getPosition(),
+                network.floodfills.get(dialerIndex).getContact().getPosition(),
                 thirdParty,
                 network.origin.getContact().encryptionKey(),
                 1);
