@@ -2,6 +2,7 @@ package net.redwater.netdb.router;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.record.LookupTarget;
@@ -13,19 +14,30 @@ public final class Client implements AutoCloseable {
     private final CallDispatcher dispatcher;
     private final OperationMetrics metrics;
     private final Supplier<DirectoryClient> clientFactory;
+    private final Runnable closeListener;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
     /** Used only on the loop. */
     private @Nullable DirectoryClient directoryClient;
 
-    private Client(CallDispatcher dispatcher, OperationMetrics metrics, Supplier<DirectoryClient> clientFactory) {
+    private Client(
+            CallDispatcher dispatcher,
+            OperationMetrics metrics,
+            Supplier<DirectoryClient> clientFactory,
+            Runnable closeListener) {
         this.dispatcher = dispatcher;
         this.metrics = metrics;
         this.clientFactory = clientFactory;
+        this.closeListener = closeListener;
     }
 
     /** Creates a client and has it build its tunnels ahead of the first lookup. */
-    static Client open(CallDispatcher dispatcher, OperationMetrics metrics, Supplier<DirectoryClient> clientFactory) {
-        Client client = new Client(dispatcher, metrics, clientFactory);
+    static Client open(
+            CallDispatcher dispatcher,
+            OperationMetrics metrics,
+            Supplier<DirectoryClient> clientFactory,
+            Runnable closeListener) {
+        Client client = new Client(dispatcher, metrics, clientFactory, closeListener);
         dispatcher.runOnLoop(client::getOrCreateClient);
         return client;
     }
@@ -53,7 +65,10 @@ public final class Client implements AutoCloseable {
     /** Releases the tunnels once the lookups in progress have ended. Later lookups are {@link Failure.Unavailable}. */
     @Override
     public void close() {
-        dispatcher.runOnLoop(() -> getOrCreateClient().close());
+        if (!closed.getAndSet(true)) {
+            dispatcher.runOnLoop(() -> getOrCreateClient().close());
+            closeListener.run();
+        }
     }
 
     private DirectoryClient getOrCreateClient() {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import net.redwater.netdb.core.membership.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
@@ -41,8 +42,12 @@ import net.redwater.netdb.router.runtime.UdpSocket;
  * {@link IllegalStateException}.
  */
 public final class Router implements AutoCloseable {
+    /** Each client maintains tunnels, which use the bandwidth of this router and of its relays. */
+    static final int MAX_CLIENT_COUNT = 256;
+
     private static final long BYTES_PER_KBYTE = 1000;
 
+    private final Semaphore clientPermits = new Semaphore(MAX_CLIENT_COUNT);
     private final RouterResources resources;
     private final RouterConfig config;
     private final RecordKey key;
@@ -113,10 +118,16 @@ public final class Router implements AutoCloseable {
     /**
      * Creates a client identity. Use one for each user or purpose that must not be linked to another, and keep it for
      * many lookups. The same {@code identityName} resumes the same version memory, also after a restart.
+     *
+     * @throws IllegalStateException if 256 clients are open
      */
     public Client createClient(String identityName) {
         Objects.requireNonNull(identityName, "identityName");
-        return Client.open(dispatcher, operationMetrics, () -> node.createClient(identityName));
+        if (!clientPermits.tryAcquire()) {
+            throw new IllegalStateException("client \"" + identityName + "\" would exceed the limit of "
+                    + MAX_CLIENT_COUNT + " open clients; close one first");
+        }
+        return Client.open(dispatcher, operationMetrics, () -> node.createClient(identityName), clientPermits::release);
     }
 
     /**

@@ -59,6 +59,23 @@ class RouterTest {
     }
 
     @Test
+    void limitsTheNumberOfOpenClients() throws IOException {
+        try (Router limited = network.startRouter("limited")) {
+            Client first = limited.createClient("first");
+            for (int index = 1; index < Router.MAX_CLIENT_COUNT; index++) {
+                limited.createClient("client" + index);
+            }
+            first.close();
+            first.close();
+            limited.createClient("replacement");
+
+            assertThatThrownBy(() -> limited.createClient("excess"))
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContainingAll("excess", "limit of 256");
+        }
+    }
+
+    @Test
     void findsPublishedRecordFromAnotherRouter() {
         PublishResult.Saved saved = assertSaved(router.publishOnce(service, createRecord(1)));
 
