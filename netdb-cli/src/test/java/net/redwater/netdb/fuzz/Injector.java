@@ -1,7 +1,11 @@
 package net.redwater.netdb.fuzz;
 
+import java.util.Arrays;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+
 /** Feeds malformed input to the routers of one simulated network, between {@link #start} and {@link #stop}. */
 abstract class Injector implements NodeCustomizer {
     /** The floodfill that misbehaves, where only one does. */
@@ -19,6 +23,13 @@ abstract class Injector implements NodeCustomizer {
 
     final Mutator getMutator() {
         return mutator;
+    }
+
+    /** Returns the transport of {@code environment}, truncating datagrams that an edit has made too long. */
+    static Transport createTruncatingTransport(Environment environment) {
+        return (destination, datagram) -> environment
+                .transport()
+                .send(destination, Arrays.copyOf(datagram, Math.min(datagram.length, Transport.MAX_DATAGRAM_BYTES)));
     }
 
     /** Called between the steps of the workload, for input that is not an edit of a message in transit. */

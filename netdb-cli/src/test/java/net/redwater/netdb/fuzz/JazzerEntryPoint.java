@@ -1,9 +1,10 @@
 package net.redwater.netdb.fuzz;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+
 /** Adapts the targets to Jazzer, which finds the two {@code fuzzer} methods by their names. */
 public final class JazzerEntryPoint {
     private static FuzzTarget target;

@@ -1,15 +1,23 @@
 package net.redwater.netdb.fuzz;
 
 import java.util.Arrays;
+import java.util.List;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import java.util.List;
+
 /** Interprets a fuzz input as a sequence of edits, one per message. Past the end of the input it changes nothing. */
 final class Mutator {
     private static final int MAX_INSERTED_BYTES = 16;
     private static final long[] BOUNDARY_VALUES = {0, -1, Long.MAX_VALUE, Long.MIN_VALUE};
 
-    private enum Edit { OVERWRITE_BYTE, INCREMENT_BYTE, WRITE_BOUNDARY_VALUE, TRUNCATE, INSERT, REPLACE_SUFFIX }
+    private enum Edit {
+        OVERWRITE_BYTE,
+        INCREMENT_BYTE,
+        WRITE_BOUNDARY_VALUE,
+        TRUNCATE,
+        INSERT,
+        REPLACE_SUFFIX
+    }
 
     private final ByteReader input;
 
@@ -45,9 +53,12 @@ final class Mutator {
         byte[] replacement = switch (edit) {
             case OVERWRITE_BYTE -> new byte[] {(byte) readByte()};
             case INCREMENT_BYTE -> new byte[] {(byte) (message[offset] + 1)};
-            case WRITE_BOUNDARY_VALUE -> Arrays.copyOf(
-                    new ByteWriter().writeLong(BOUNDARY_VALUES[readInt(BOUNDARY_VALUES.length)]).toByteArray(),
-                    Math.min(Long.BYTES, message.length - offset));
+            case WRITE_BOUNDARY_VALUE ->
+                Arrays.copyOf(
+                        new ByteWriter()
+                                .writeLong(BOUNDARY_VALUES[readInt(BOUNDARY_VALUES.length)])
+                                .toByteArray(),
+                        Math.min(Long.BYTES, message.length - offset));
             case TRUNCATE -> new byte[0];
             case INSERT, REPLACE_SUFFIX -> readBytes(MAX_INSERTED_BYTES);
         };

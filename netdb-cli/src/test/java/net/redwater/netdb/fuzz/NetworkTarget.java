@@ -1,15 +1,16 @@
 package net.redwater.netdb.fuzz;
 
-import net.redwater.netdb.core.presence.FloodfillMode;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import java.util.SplittableRandom;
-import java.util.function.Supplier;
+
 /**
  * Runs a workload on a new simulated network while an {@link Injector} is active. No exception may escape from a router,
  * and afterwards every router must find a newly published record.
@@ -49,7 +50,9 @@ record NetworkTarget(Supplier<Injector> injectorFactory) implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeedInputs() {
-        return LongStream.range(0, SEED_INPUT_COUNT).mapToObj(NetworkTarget::generateInput).toList();
+        return LongStream.range(0, SEED_INPUT_COUNT)
+                .mapToObj(NetworkTarget::generateInput)
+                .toList();
     }
 
     /** A join and two restarts add table downloads, announcements, dial-backs, builds and catch-up to the traffic. */
@@ -75,7 +78,9 @@ record NetworkTarget(Supplier<Injector> injectorFactory) implements FuzzTarget {
         network.getRouter(FLOODFILL_COUNT).publish(service, network.createRecord());
         for (SimulatedRouter router : network.getRouters()) {
             OperationResult result = router.lookup(service.address());
-if (!(result instanceof OperationResult.Found)) { throw new AssertionError("lookup by " + router + " returned " + result); }
+            if (!(result instanceof OperationResult.Found)) {
+                throw new AssertionError("lookup by " + router + " returned " + result);
+            }
         }
     }
 }

@@ -1,18 +1,18 @@
 package net.redwater.netdb.fuzz;
 
-import java.util.Arrays;
-import net.redwater.netdb.core.wire.ByteReader;
-import java.util.Comparator;
-import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.testbed.plan.Plan;
-import net.redwater.netdb.testbed.simulator.StandInCryptoSuite;
-import java.nio.charset.StandardCharsets;
-import net.redwater.netdb.router.toml.TomlFile;
-import net.redwater.netdb.router.toml.TomlSection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.toml.TomlFile;
+import net.redwater.netdb.router.toml.TomlSection;
+import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.simulator.StandInCryptoSuite;
 
 /**
  * A static method that parses untrusted input. It is called by reflection, so that it can stay package-private.
@@ -27,8 +27,10 @@ record Parser(Method method, Class<? extends Exception> documentedException, byt
     static Parser find(String reference, Class<? extends Exception> documentedException, String validInput) {
         String[] names = reference.split("#", 2);
         try {
-            Method method = Arrays.stream(Class.forName("net.redwater.netdb." + names[0]).getDeclaredMethods())
-                    .filter(candidate -> candidate.getName().equals(names[1]) && Modifier.isStatic(candidate.getModifiers()))
+            Method method = Arrays.stream(
+                            Class.forName("net.redwater.netdb." + names[0]).getDeclaredMethods())
+                    .filter(candidate ->
+                            candidate.getName().equals(names[1]) && Modifier.isStatic(candidate.getModifiers()))
                     .min(Comparator.comparingInt(Method::getParameterCount))
                     .orElseThrow(NoSuchMethodException::new);
             method.setAccessible(true);
@@ -44,7 +46,9 @@ record Parser(Method method, Class<? extends Exception> documentedException, byt
             if (method.getParameterTypes()[0] == TomlSection.class) {
                 TomlFile.parse("input", new String(input, StandardCharsets.UTF_8), root -> invokeMethod(root));
             } else {
-                invokeMethod(Arrays.stream(method.getParameterTypes()).map(type -> createArgument(type, input)).toArray());
+                invokeMethod(Arrays.stream(method.getParameterTypes())
+                        .map(type -> createArgument(type, input))
+                        .toArray());
             }
             return true;
         } catch (RuntimeException exception) {

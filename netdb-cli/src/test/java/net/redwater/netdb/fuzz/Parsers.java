@@ -1,36 +1,67 @@
 package net.redwater.netdb.fuzz;
 
-import net.redwater.netdb.router.toml.ConfigurationException;
 import java.util.List;
-import net.redwater.netdb.core.wire.MalformedMessageException;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.router.toml.ConfigurationException;
+
 /**
  * The table of stateless parsers. Those that need a key or a router's state, such as the parsers of tunnel frames,
  * reconciliation replies and stored versions, are reached through {@link NetworkTarget}.
  */
 final class Parsers {
     static final List<Parser> BINARY = Stream.of(
-            "core.wire.DatagramType#of", "core.wire.RequestType#of", "core.wire.Endpoint#read",
-            "core.crypto.HandshakeMessage#decode",
-            "core.record.SignedRecord#decode", "core.record.RecordHeader#read", "core.record.RouterRecord#decode",
-            "core.record.ServiceRecord#decode", "core.record.EntryPoint#read", "core.record.RecordOptions#read",
-            "core.routing.ReplicaRange#read",
-            "core.exchange.QueryDatagram#decode", "core.exchange.ReplyDatagram#decode", "core.exchange.BusyDatagram#decode",
-            "core.exchange.FragmentRequest#decode", "core.exchange.BlobFragment#decode", "core.exchange.QueryPlaintext#decode",
-            "core.exchange.FanOutPlan#decode", "core.exchange.FanOutResult#decode",
-            "core.membership.MembershipMessage#read", "core.membership.Announcement#decode", "core.membership.Announcement#decodeList",
-            "core.membership.Gossip#decode", "core.membership.ProbeReply#decode", "core.membership.Vote#decode",
-            "core.membership.Roster#decodeMembers", "core.membership.RosterDelta#decode",
-            "core.membership.Enrollment$StoredEntry#decode", "core.membership.FormerMembers$FormerMember#decode",
-            "core.tunnel.FirstHop#read", "core.tunnel.FirstHopSet#decodeHops", "core.tunnel.link.BuildRequest#decode",
-            "core.tunnel.link.LinkId#read", "core.tunnel.onion.HopInstruction#decode",
-            "core.directory.LookupQuery#decode", "core.directory.StoreQuery#decode", "core.directory.DirectoryReply#decode",
-            "core.attestation.AttestQuery#decode", "core.attestation.AttestReply#decode", "core.attestation.Attestation#read",
-            "core.attestation.ProxyQuery#decode", "core.attestation.ProxyAnswer#decode",
-            "core.floodfill.ReconcileQuery#decode", "core.floodfill.FetchQuery#decode", "core.floodfill.BucketDigests#read",
-            "core.floodfill.StampedKey#read",
-            "core.client.VersionMemory$Index#decode", "core.presence.DialBackOrder#decode",
-            "testbed.history.OperationLog#decode", "testbed.history.Increment#decode", "testbed.multihost.RunIdentity#decode")
+                    "core.wire.DatagramType#of",
+                    "core.wire.RequestType#of",
+                    "core.wire.Endpoint#read",
+                    "core.crypto.HandshakeMessage#decode",
+                    "core.record.SignedRecord#decode",
+                    "core.record.RecordHeader#read",
+                    "core.record.RouterRecord#decode",
+                    "core.record.ServiceRecord#decode",
+                    "core.record.EntryPoint#read",
+                    "core.record.RecordOptions#read",
+                    "core.routing.ReplicaRange#read",
+                    "core.exchange.QueryDatagram#decode",
+                    "core.exchange.ReplyDatagram#decode",
+                    "core.exchange.BusyDatagram#decode",
+                    "core.exchange.FragmentRequest#decode",
+                    "core.exchange.BlobFragment#decode",
+                    "core.exchange.QueryPlaintext#decode",
+                    "core.exchange.FanOutPlan#decode",
+                    "core.exchange.FanOutResult#decode",
+                    "core.membership.MembershipMessage#read",
+                    "core.membership.Announcement#decode",
+                    "core.membership.Announcement#decodeList",
+                    "core.membership.Gossip#decode",
+                    "core.membership.ProbeReply#decode",
+                    "core.membership.Vote#decode",
+                    "core.membership.Roster#decodeMembers",
+                    "core.membership.RosterDelta#decode",
+                    "core.membership.Enrollment$StoredEntry#decode",
+                    "core.membership.FormerMembers$FormerMember#decode",
+                    "core.tunnel.FirstHop#read",
+                    "core.tunnel.FirstHopSet#decodeHops",
+                    "core.tunnel.link.BuildRequest#decode",
+                    "core.tunnel.link.LinkId#read",
+                    "core.tunnel.onion.HopInstruction#decode",
+                    "core.directory.LookupQuery#decode",
+                    "core.directory.StoreQuery#decode",
+                    "core.directory.DirectoryReply#decode",
+                    "core.attestation.AttestQuery#decode",
+                    "core.attestation.AttestReply#decode",
+                    "core.attestation.Attestation#read",
+                    "core.attestation.ProxyQuery#decode",
+                    "core.attestation.ProxyAnswer#decode",
+                    "core.floodfill.ReconcileQuery#decode",
+                    "core.floodfill.FetchQuery#decode",
+                    "core.floodfill.BucketDigests#read",
+                    "core.floodfill.StampedKey#read",
+                    "core.client.VersionMemory$Index#decode",
+                    "core.presence.DialBackOrder#decode",
+                    "testbed.history.OperationLog#decode",
+                    "testbed.history.Increment#decode",
+                    "testbed.multihost.RunIdentity#decode")
             .map(reference -> Parser.find(reference, MalformedMessageException.class, ""))
             .toList();
 

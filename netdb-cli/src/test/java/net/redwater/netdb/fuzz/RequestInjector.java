@@ -2,17 +2,18 @@ package net.redwater.netdb.fuzz;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import net.redwater.netdb.core.exchange.Channel;
 import java.util.EnumMap;
-import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.node.Interceptors;
 import java.util.List;
 import java.util.Map;
+import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
-import net.redwater.netdb.core.tunnel.TunnelPool;
+
 /** Has one floodfill send authentic requests of every type, with raw payloads or edits of payloads seen in the network. */
 final class RequestInjector extends Injector {
     private static final int REQUESTS_PER_STEP = 100;
@@ -27,7 +28,9 @@ final class RequestInjector extends Injector {
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
                 return request -> {
-                    observedPayloads.computeIfAbsent(type, unused -> new ArrayList<>()).add(request.getPayload());
+                    observedPayloads
+                            .computeIfAbsent(type, unused -> new ArrayList<>())
+                            .add(request.getPayload());
                     handler.handleRequest(request);
                 };
             }
@@ -46,9 +49,12 @@ final class RequestInjector extends Injector {
     void injectInput(SimulatedNetwork network) {
         Mutator mutator = getMutator();
         for (int index = 0; index < REQUESTS_PER_STEP && mutator.hasInput(); index++) {
-            Request.Target target = new Request.Target(mutator.selectElement(network.getRouters()).getContact(), createPayload(mutator), false);
+            Request.Target target = new Request.Target(
+                    mutator.selectElement(network.getRouters()).getContact(), createPayload(mutator), false);
             byte[] upload = mutator.readInt(8) == 1 ? mutator.readBytes(MAX_RAW_BYTES) : null;
-            channel.send(new Request(List.of(target), List.of(), 1, upload, true, Request.MAX_TIMEOUT_MILLIS), response -> {});
+            channel.send(
+                    new Request(List.of(target), List.of(), 1, upload, true, Request.MAX_TIMEOUT_MILLIS),
+                    response -> {});
         }
     }
 
@@ -57,7 +63,8 @@ final class RequestInjector extends Injector {
         List<byte[]> payloads = observedPayloads.get(type);
         byte[] fields = payloads == null || mutator.readInt(8) == 1
                 ? mutator.readBytes(MAX_RAW_BYTES)
-                : mutator.mutateMessage(RequestType.createReader(mutator.selectElement(payloads)).readRemainingBytes());
+                : mutator.mutateMessage(RequestType.createReader(mutator.selectElement(payloads))
+                        .readRemainingBytes());
         byte[] payload = type.createWriter().writeBytes(fields).toByteArray();
         return Arrays.copyOf(payload, Math.min(payload.length, Request.MAX_PAYLOAD_BYTES));
     }

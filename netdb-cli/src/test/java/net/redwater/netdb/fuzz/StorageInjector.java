@@ -3,6 +3,7 @@ package net.redwater.netdb.fuzz;
 import java.util.function.BiConsumer;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
+
 /** Edits the keys and values that a restarting router loads from its disk. */
 final class StorageInjector extends Injector {
     @Override
@@ -12,9 +13,11 @@ final class StorageInjector extends Injector {
             @Override
             public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
                 Mutator mutator = getMutator();
-                disk.load(table, (key, value) -> visitor.accept(
-                        mutator.readInt(8) == 1 ? mutator.mutateMessage(key) : key,
-                        mutator.readInt(2) == 1 ? mutator.mutateMessage(value) : value));
+                disk.load(
+                        table,
+                        (key, value) -> visitor.accept(
+                                mutator.readInt(8) == 1 ? mutator.mutateMessage(key) : key,
+                                mutator.readInt(2) == 1 ? mutator.mutateMessage(value) : value));
             }
 
             @Override
@@ -27,7 +30,13 @@ final class StorageInjector extends Injector {
                 disk.delete(table, key);
             }
         };
-        return new Environment(environment.clock(), environment.scheduler(), environment.random(), environment.crypto(),
-                environment.transport(), storage, environment.metrics());
+        return new Environment(
+                environment.clock(),
+                environment.scheduler(),
+                environment.random(),
+                environment.crypto(),
+                environment.transport(),
+                storage,
+                environment.metrics());
     }
 }

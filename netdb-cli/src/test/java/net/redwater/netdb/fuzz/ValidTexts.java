@@ -1,22 +1,24 @@
 package net.redwater.netdb.fuzz;
 
-import java.nio.ByteBuffer;
-import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.router.config.ContactText;
-import net.redwater.netdb.core.wire.Endpoint;
-import java.nio.file.Files;
 import java.io.IOException;
-import net.redwater.netdb.core.record.Identity;
-import java.nio.file.Path;
-import net.redwater.netdb.core.record.RouterIdentity;
-import net.redwater.netdb.router.config.ServiceKeyFile;
-import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.config.ContactText;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+
 /** A valid example of each text format, from which mutation starts. */
 final class ValidTexts {
     static final String ROUTER_KEY = "0123456789abcdef".repeat(4);
     static final String SERVICE_KEY = "netdb-service-key:1:" + "00".repeat(Identity.SEED_BYTES) + ":8a9136aa";
-    static final String SERVICE_ADDRESS = ServiceKeyFile.parse(SERVICE_KEY).address().toString();
+    static final String SERVICE_ADDRESS =
+            ServiceKeyFile.parse(SERVICE_KEY).address().toString();
     static final String CONTACT = formatContact(1);
 
     static final String PUBLISH_REQUEST = """
@@ -34,7 +36,8 @@ final class ValidTexts {
             api_listen = "[::1]:7651"
             """;
 
-    static final String NETWORK = """
+    static final String NETWORK =
+            """
             format_version = 1
             network_id = "0123456789abcdef"
             probation = "2h"

@@ -19,6 +19,8 @@ import net.redwater.netdb.core.wire.ByteWriter;
 final class VersionMemory {
     private static final int MAX_ENTRY_COUNT = 200_000;
     private static final long SWEEP_INTERVAL_MILLIS = 60_000;
+    private static final int INDEX_BYTES = 2 * Long.BYTES;
+    private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.BYTES;
 
     /** A version, and the wall time until which a lookup can return it; that is 0 for a withdrawal. */
     record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
@@ -42,16 +44,20 @@ final class VersionMemory {
     VersionMemory(Environment environment, NetworkParameters parameters) {
         this.environment = environment;
         this.parameters = parameters;
-        environment
-                .storage()
-                .load(
-                        Storage.Table.VERSIONS,
-                        (key, value) ->
-                                addEntry(Index.decode(key), value, parameters.getMaxRetentionMillis()).durable = true);
+        environment.storage().load(Storage.Table.VERSIONS, this::loadEntry);
     }
 
     Slot getSlot(byte[] identitySecret, RecordKey key) {
         return new Slot(environment.crypto().hmac(identitySecret, key.toByteArray()));
+    }
+
+    private void loadEntry(byte[] key, byte[] value) {
+        if (key.length == INDEX_BYTES && value.length == VALUE_BYTES) {
+            addEntry(Index.decode(key), value, parameters.getMaxRetentionMillis()).durable = true;
+        } else {
+            // The version in a damaged row is lost either way, and must not keep the router from starting.
+            environment.storage().delete(Storage.Table.VERSIONS, key);
+        }
     }
 
     private Entry addEntry(Index index, byte[] value, long retentionMillis) {
@@ -107,7 +113,7 @@ final class VersionMemory {
             } else if (previous == null && entries.size() >= MAX_ENTRY_COUNT) {
                 callback.handleCompletion(false);
             } else {
-                ByteWriter writer = new ByteWriter(2 * Long.BYTES + VersionStamp.BYTES)
+                ByteWriter writer = new ByteWriter(VALUE_BYTES)
                         .writeLong(environment.random().nextLong());
                 version.stamp().write(writer);
                 byte[] value =
@@ -140,7 +146,7 @@ final class VersionMemory {
         }
 
         byte[] encode() {
-            return new ByteWriter(2 * Long.BYTES).writeLong(high).writeLong(low).toByteArray();
+            return new ByteWriter(INDEX_BYTES).writeLong(high).writeLong(low).toByteArray();
         }
     }
 

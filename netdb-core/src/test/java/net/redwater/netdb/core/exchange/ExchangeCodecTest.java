@@ -15,16 +15,6 @@ import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
 class ExchangeCodecTest {
-    private static final List<Consumer<byte[]>> DECODERS = List.of(
-            FanOutPlan::decode,
-            FanOutResult::decode,
-            QueryPlaintext::decode,
-            QueryDatagram::decode,
-            ReplyDatagram::decode,
-            BusyDatagram::decode,
-            FragmentRequest::decode,
-            BlobFragment::decode);
-
     @Property(seed = "1", tries = 20)
     void requestRoundTrips(
             @ForAll @Size(32) byte[] key,
@@ -83,11 +73,6 @@ class ExchangeCodecTest {
         assertRoundTrip(upload, upload.encode(DatagramType.UPLOAD), BlobFragment::decode);
         assertRoundTrip(attachment, attachment.encode(DatagramType.ATTACHMENT), BlobFragment::decode);
         assertRoundTrip(plaintext, plaintext.encode(), QueryPlaintext::decode);
-    }
-
-    @Property(seed = "4")
-    void arbitraryBytesAreDecodedOrMalformed(@ForAll byte[] bytes) {
-        DECODERS.forEach(decoder -> assertDecodedOrMalformed(decoder, bytes));
     }
 
     /** Also corrupts each byte and truncates at each length, which reaches fields that arbitrary bytes do not. */

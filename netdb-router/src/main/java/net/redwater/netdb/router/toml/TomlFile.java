@@ -34,7 +34,13 @@ public final class TomlFile {
     /** Like {@link #read}, for text in memory; {@code sourceName} starts each error message. */
     public static <T> T parse(String sourceName, String text, Function<TomlSection, T> mapper) {
         Location location = new Location(sourceName, 0, "");
-        TomlParseResult document = Toml.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+        TomlParseResult document;
+        try {
+            document = Toml.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+        } catch (RuntimeException | AssertionError e) {
+            // The library's error recovery fails on some invalid inline tables and table headers.
+            throw new ConfigurationException(sourceName + ": invalid TOML; check the brackets and braces", e);
+        }
         if (document.hasErrors()) {
             TomlParseError error = document.errors().get(0);
             throw location.withLine(error.position().line()).createError("invalid TOML: " + error.getMessage());

@@ -95,6 +95,11 @@ class TomlFileTest {
     }
 
     @Test
+    void rejectsSyntaxOnWhichErrorRecoveryFails() {
+        assertThatThrownBy(() -> parseSettings("d={l=[1[4,4\n[[e]]\n")).isInstanceOf(ConfigurationException.class);
+    }
+
+    @Test
     void rejectsDeepNesting() {
         assertThatThrownBy(() -> parseSettings("count = " + "[".repeat(20_000) + "]".repeat(20_000)))
                 .isInstanceOf(ConfigurationException.class);

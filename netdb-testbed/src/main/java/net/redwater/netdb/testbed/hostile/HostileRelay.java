@@ -52,7 +52,7 @@ final class HostileRelay implements Transport {
     }
 
     void filterDatagram(Endpoint source, byte[] datagram, BiConsumer<Endpoint, byte[]> receiver) {
-        if (DatagramType.of(datagram) == DatagramType.BUILD_REQUEST) {
+        if (readTypeCode(datagram) == DatagramType.BUILD_REQUEST.getCode()) {
             inboundLinks.add(LinkId.fromDatagram(source, datagram));
             if (inboundLinks.size() > MAX_LINK_COUNT) {
                 inboundLinks.remove(inboundLinks.iterator().next());
@@ -77,7 +77,7 @@ final class HostileRelay implements Transport {
     @Override
     public void send(Endpoint destination, byte[] datagram) {
         MisbehaviorMode mode =
-                DatagramType.of(datagram) == DatagramType.CELL ? selectMode(destination, datagram) : null;
+                readTypeCode(datagram) == DatagramType.CELL.getCode() ? selectMode(destination, datagram) : null;
         if (mode == MisbehaviorMode.ACK_AND_DROP || mode == MisbehaviorMode.NOT_FOUND) {
             return;
         }
@@ -91,8 +91,13 @@ final class HostileRelay implements Transport {
         transport.send(destination, datagram);
     }
 
+    /** Returns 0 if {@code datagram} is too short for a link number. Rejecting it is left to the node. */
+    private static int readTypeCode(byte[] datagram) {
+        return datagram.length > Integer.BYTES ? datagram[0] : 0;
+    }
+
     private @Nullable MisbehaviorMode selectMode(Endpoint peer, byte[] datagram) {
-        boolean relayed = DatagramType.of(datagram).isTunnelTraffic()
+        boolean relayed = readTypeCode(datagram) >= DatagramType.BUILD_REQUEST.getCode()
                 && inboundLinks.contains(LinkId.fromDatagram(peer, datagram));
         return relayed ? modeSelector.get() : null;
     }
