@@ -49,7 +49,7 @@ final class DemoCommand implements Callable<Integer> {
             output.printText("Starting " + layout.routerCount() + " router processes on loopback, "
                     + layout.floodfillCount() + " of them floodfills");
             layout.prepareFiles(new NetworkOptions());
-            Devnet devnet = scope.openResource(() -> Devnet.start(layout, ROUTER_JAVA_OPTIONS));
+            Devnet devnet = scope.openResource(() -> Devnet.start(layout.getDataDirectories(), ROUTER_JAVA_OPTIONS));
             devnet.waitUntilReady();
             output.printText("  ready after " + getElapsedMillis(startNanos) + " ms");
             runSteps(devnet.getRouters(), directory.resolve("service.key"));

@@ -17,11 +17,11 @@ final class Devnet implements AutoCloseable {
 
     private Devnet() {}
 
-    /** Starts one process for each router of {@code layout}, whose files must exist. */
-    static Devnet start(DevnetLayout layout, List<String> javaOptions) throws IOException {
+    /** Starts one process for each of {@code dataDirectories}, whose files must exist. */
+    static Devnet start(List<Path> dataDirectories, List<String> javaOptions) throws IOException {
         Devnet devnet = new Devnet();
         try {
-            for (Path dataDirectory : layout.getDataDirectories()) {
+            for (Path dataDirectory : dataDirectories) {
                 devnet.routers.add(RouterProcess.start(dataDirectory, javaOptions));
             }
         } catch (IOException | RuntimeException exception) {

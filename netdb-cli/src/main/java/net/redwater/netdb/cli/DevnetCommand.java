@@ -63,7 +63,7 @@ final class DevnetCommand implements Callable<Integer> {
             layout.prepareFiles(networkOptions);
             output.printProgress("Starting " + layout.routerCount() + " routers, " + layout.floodfillCount()
                     + " of them floodfills, in " + layout.directory());
-            Devnet devnet = scope.openResource(() -> Devnet.start(layout, List.of()));
+            Devnet devnet = scope.openResource(() -> Devnet.start(layout.getDataDirectories(), List.of()));
             devnet.waitUntilReady();
             JsonNode manifest = createManifest(devnet);
             scope.openResource(() -> writeManifest(manifestFile, manifest));

@@ -89,7 +89,7 @@ record DevnetLayout(Path directory, int floodfillCount, int routerCount) {
         }
     }
 
-    private static RouterConfig createConfig(Endpoint endpoint, boolean floodfill) {
+    static RouterConfig createConfig(Endpoint endpoint, boolean floodfill) {
         return RouterConfig.builder()
                 .udpListen(endpoint)
                 .apiListen(endpoint)

@@ -1,6 +1,8 @@
 package net.redwater.netdb.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,6 +24,12 @@ final class Output {
     /** Prints {@code document} with {@code --json}, and otherwise {@code text}. */
     void printResult(JsonNode document, String text) {
         spec.commandLine().getOut().println(json ? document.toString() : text);
+    }
+
+    /** Like {@link #printResult}, with the components of {@code result} as the fields of the document. */
+    void printRecord(Record result, String text) {
+        ObjectMapper mapper = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+        printResult(mapper.valueToTree(result), text);
     }
 
     /** Prints a part of the result that the JSON document contains in another form. */

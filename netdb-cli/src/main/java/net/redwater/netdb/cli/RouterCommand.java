@@ -40,7 +40,7 @@ final class RouterCommand implements Callable<Integer> {
     }
 
     /** Starts a router and its HTTP API, which run until {@code scope} is closed. */
-    static void startRouter(ShutdownScope scope, Path dataDirectory) throws IOException {
+    static Router startRouter(ShutdownScope scope, Path dataDirectory) throws IOException {
         // Not a static field: every command instantiates this class, and few need logging.
         Logger logger = LoggerFactory.getLogger(Router.class);
         Router router = scope.openResource(() -> Router.start(dataDirectory));
@@ -48,5 +48,6 @@ final class RouterCommand implements Callable<Integer> {
         logger.info("Router {} started on UDP {}", router.getKey(), router.getEndpoint());
         logger.info("Console and HTTP API at {}", ApiClient.formatUrl(server.getEndpoint()));
         scope.openResource(() -> () -> logger.info("Stopping"));
+        return router;
     }
 }

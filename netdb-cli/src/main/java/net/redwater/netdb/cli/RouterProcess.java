@@ -27,13 +27,13 @@ record RouterProcess(Path dataDirectory, RecordKey key, ApiClient api, Process p
 
     /** Starts the router through the launcher script, which owns the JVM options, and adds {@code javaOptions}. */
     static RouterProcess start(Path dataDirectory, List<String> javaOptions) throws IOException {
-        String launcher = System.getProperty("netdb.launcher");
-        if (launcher == null) {
-            throw new IllegalArgumentException(
-                    "system property netdb.launcher is not set; run this command through the netdb script");
-        }
+
         ProcessBuilder builder = new ProcessBuilder(
-                        launcher, "router", "--data-dir", dataDirectory.toString(), RouterCommand.STOP_ON_EOF_OPTION)
+                        getLauncher(),
+                        "router",
+                        "--data-dir",
+                        dataDirectory.toString(),
+                        RouterCommand.STOP_ON_EOF_OPTION)
                 .directory(dataDirectory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(
@@ -48,6 +48,16 @@ record RouterProcess(Path dataDirectory, RecordKey key, ApiClient api, Process p
                 new DataDirectory(dataDirectory).loadIdentity().key(),
                 new ApiClient(dataDirectory),
                 builder.start());
+    }
+
+    /** Returns the path of the script that started this process. */
+    static String getLauncher() {
+        String launcher = System.getProperty("netdb.launcher");
+        if (launcher == null) {
+            throw new IllegalArgumentException(
+                    "system property netdb.launcher is not set; run this command through the netdb script");
+        }
+        return launcher;
     }
 
     String getName() {

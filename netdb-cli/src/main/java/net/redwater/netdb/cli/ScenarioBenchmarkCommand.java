@@ -1,7 +1,5 @@
 package net.redwater.netdb.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,10 +48,10 @@ final class ScenarioBenchmarkCommand implements Callable<Integer> {
                     "--step is " + stepDuration.toMillis() + " ms, expected at least 100 ms");
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(outputDirectory), "floodfill-");
-        ObjectMapper mapper = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
         FloodfillBenchmark.runBenchmark(cpuIndex, stepDuration, directory, step -> {
             wrongAnswerCount += step.wrongSampleCount();
-            output.printResult(mapper.valueToTree(step), formatStep(step));
+            output.printRecord(step, formatStep(step));
         });
         return wrongAnswerCount == 0 ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }

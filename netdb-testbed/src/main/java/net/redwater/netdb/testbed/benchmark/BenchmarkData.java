@@ -4,6 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -32,6 +36,20 @@ final class BenchmarkData {
         return RouterIdentity.derive(crypto, deriveSeed(crypto, "router " + routerIndex));
     }
 
+    static ServiceIdentity deriveService(CryptoSuite crypto, int serviceIndex) {
+        return ServiceIdentity.derive(crypto, deriveSeed(crypto, "service " + serviceIndex));
+    }
+
+    static NodeOptions createFloodfillOptions(Endpoint endpoint, MembershipCache cache) {
+        return new NodeOptions(
+                endpoint,
+                Reachability.PUBLIC,
+                FloodfillMode.ON,
+                NodeOptions.UNLIMITED_BANDWIDTH,
+                NodeOptions.DEFAULT_MAX_RECORD_COUNT,
+                cache);
+    }
+
     /** Returns the records by their routing keys in epoch 0. */
     static Map<RoutingKey, SignedRecord> signRecords(CryptoSuite crypto, long publishTimeMillis) {
         Map<RoutingKey, SignedRecord> records = new LinkedHashMap<>();
@@ -39,7 +57,7 @@ final class BenchmarkData {
             SignedRecord record = SignedRecord.sign(
                     crypto,
                     PARAMETERS,
-                    ServiceIdentity.derive(crypto, deriveSeed(crypto, "service " + index)),
+                    deriveService(crypto, index),
                     publishTimeMillis,
                     publishTimeMillis,
                     new byte[RECORD_BYTES - SignedRecord.OVERHEAD_BYTES]);

@@ -12,8 +12,6 @@ import net.redwater.netdb.core.membership.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
-import net.redwater.netdb.core.presence.FloodfillMode;
-import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -75,13 +73,8 @@ public final class BenchmarkServer {
         List<RouterNode> nodes = new ArrayList<>();
         for (int index = 0; index < FOUNDER_COUNT; index++) {
             UdpSocket socket = sockets.get(index);
-            NodeOptions options = new NodeOptions(
-                    socket.getLocalEndpoint(),
-                    Reachability.PUBLIC,
-                    FloodfillMode.ON,
-                    NodeOptions.UNLIMITED_BANDWIDTH,
-                    NodeOptions.DEFAULT_MAX_RECORD_COUNT,
-                    new MembershipCache());
+            NodeOptions options =
+                    BenchmarkData.createFloodfillOptions(socket.getLocalEndpoint(), new MembershipCache());
             RouterNode node = new RouterNode(
                     BenchmarkData.createEnvironment(loop, socket, database, index),
                     network,

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
@@ -65,6 +66,11 @@ public final class SimulatedRouter {
         return identity;
     }
 
+    /** Returns the true Unix time of the event that this router is handling. */
+    public long getTimeMillis() {
+        return host.getTimeMicros() / 1000;
+    }
+
     public Contact getContact() {
         return Contact.of(identity, options.endpoint());
     }
@@ -101,6 +107,11 @@ public final class SimulatedRouter {
 
     /** Starts a node from the current disk, after crashing a running one. Does not advance time. */
     public void start() {
+        start(network.getDefinition());
+    }
+
+    /** Like {@link #start()}, with {@code definition} as the network file of this router. */
+    public void start(NetworkDefinition definition) {
         crash();
         RouterProcess process = new RouterProcess(host, clockOffsetMillis);
         Storage storage = process.mountDisk(host.openDisk(diskIndex));
@@ -113,7 +124,7 @@ public final class SimulatedRouter {
                 network.getDefinition().parameters(),
                 identity,
                 network.customizer.createInterceptors(index, environment));
-        RouterNode node = new RouterNode(environment, network.getDefinition(), identity, options, interceptors);
+        RouterNode node = new RouterNode(environment, definition, identity, options, interceptors);
         node.start();
         instance = new Instance(process, node, node.createClient("default"), new HashMap<>());
     }
