@@ -15,8 +15,6 @@ final class CompletionCommand implements Runnable {
 
     @Override
     public void run() {
-        spec.commandLine()
-                .getOut()
-                .println(AutoComplete.bash("netdb", spec.root().commandLine()));
+        spec.commandLine().getOut().println(AutoComplete.bash("netdb", NetdbCommand.createCommandLine()));
     }
 }

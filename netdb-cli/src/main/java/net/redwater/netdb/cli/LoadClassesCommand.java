@@ -45,13 +45,14 @@ final class LoadClassesCommand implements Callable<Integer> {
         runCommand(
                 "lookup",
                 dataDirectoryOption,
+                Output.JSON_OPTION,
                 ServiceKeyFile.read(keyFile).address().toString());
         runCommand("status", dataDirectoryOption);
     }
 
     /** The result does not matter: a failed command only leaves some classes out of the archive. */
     private static void runCommand(String... arguments) {
-        NetdbCommand.createCommandLine()
+        NetdbCommand.createCommandLine(arguments)
                 .setOut(new PrintWriter(Writer.nullWriter()))
                 .execute(arguments);
     }

@@ -1,6 +1,7 @@
 package net.redwater.netdb.cli;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.LookupTarget;
@@ -27,8 +28,9 @@ import picocli.CommandLine.TypeConversionException;
         sortOptions = false,
         sortSynopsis = false,
         usageHelpWidth = 100,
-        footer = "%nExit codes: 0 success, 1 not found or violation, 2 bad input, 3 busy or unavailable.",
-        subcommands = {
+        footer = "%nExit codes: 0 success, 1 not found or violation, 2 bad input, 3 busy or unavailable.")
+public final class NetdbCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             DevnetCommand.class,
             InitCommand.class,
@@ -43,18 +45,20 @@ import picocli.CommandLine.TypeConversionException;
             ReplicasCommand.class,
             ScenarioCommand.class,
             CompletionCommand.class,
-            LoadClassesCommand.class,
-        })
-public final class NetdbCommand {
+            LoadClassesCommand.class);
+
     private NetdbCommand() {}
 
     /** Runs one command and exits with one of the {@link ExitCodes}. */
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
-        return new CommandLine(new NetdbCommand())
+    /** Returns a command line that can execute {@code arguments}; without arguments it has every subcommand. */
+    static CommandLine createCommandLine(String... arguments) {
+        CommandLine commandLine = new CommandLine(new NetdbCommand());
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        return commandLine
                 .registerConverter(LookupTarget.class, toConverter(LookupTarget::parse))
                 .registerConverter(ServiceAddress.class, toConverter(ServiceAddress::parse))
                 .registerConverter(EntryPoint.class, toConverter(ServiceRecordOptions::parseEntryPoint))
@@ -65,6 +69,17 @@ public final class NetdbCommand {
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(ErrorReporter::reportUsageError)
                 .setExecutionExceptionHandler(ErrorReporter::reportExecutionError);
+    }
+
+    /** Reading the annotations of all subcommands would take a quarter of the time of {@code netdb lookup}. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            if (arguments.length > 0
+                    && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(subcommand);
+            }
+        }
+        return SUBCOMMANDS;
     }
 
     /** Without the translation, picocli would add Java class names to the parser's message. */

@@ -213,10 +213,11 @@ final class NetdbCommandTest {
     private static CommandResult runCommand(Object... arguments) {
         StringWriter stdout = new StringWriter();
         StringWriter stderr = new StringWriter();
-        int exitCode = NetdbCommand.createCommandLine()
+        String[] argumentTexts = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
+        int exitCode = NetdbCommand.createCommandLine(argumentTexts)
                 .setOut(new PrintWriter(stdout))
                 .setErr(new PrintWriter(stderr))
-                .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+                .execute(argumentTexts);
         return new CommandResult(exitCode, stdout.toString(), stderr.toString());
     }
 }

@@ -1,8 +1,5 @@
 package net.redwater.netdb.testbed.benchmark;
 
-import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.core.exchange.RequestHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
@@ -19,6 +17,8 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.runtime.UdpSocket;
 import net.redwater.netdb.router.storage.SqliteDatabase;
@@ -34,13 +34,16 @@ public final class PassivePeers {
 
     private record Peer(RouterIdentity identity, UdpSocket socket) {}
 
-/** The peers hold no router records, and would refuse samples. Given empty ones, a router relays through floodfills. */
-private static final class EmptyRelaySamples implements Interceptors {
-@Override
-public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
-return type == RequestType.RELAY_SAMPLE ? request -> request.reply(new ByteWriter().writeBoolean(true).toByteArray(), new byte[0]) : handler;
-}
-}
+    /** The peers hold no router records, and would refuse samples. Given empty ones, a router relays through floodfills. */
+    private static final class EmptyRelaySamples implements Interceptors {
+        @Override
+        public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+            return type == RequestType.RELAY_SAMPLE
+                    ? request ->
+                            request.reply(new ByteWriter().writeBoolean(true).toByteArray(), new byte[0])
+                    : handler;
+        }
+    }
 
     /** Binds {@code peerCount} sockets, which are closed together with {@code loop}. */
     public PassivePeers(RouterLoop loop, SqliteDatabase database, int peerCount) throws IOException {
