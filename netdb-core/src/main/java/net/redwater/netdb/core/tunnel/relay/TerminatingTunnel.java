@@ -61,7 +61,9 @@ final class TerminatingTunnel extends EstablishedTunnel {
                         TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
         service.getExchange().relay(request, flow, response -> {
             receiptTimer.cancel();
-            Frame.splitMessage(messageId, response).forEach(this::sendFrame);
+            if (response.length > 0) {
+                Frame.splitMessage(messageId, response).forEach(this::sendFrame);
+            }
         });
     }
 

@@ -1,0 +1,80 @@
+package net.redwater.netdb.core.exchange;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.crypto.AgreementKeyPair;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.SigningKeyPair;
+import org.jspecify.annotations.Nullable;
+
+/** Models the CPU cost of resumed sessions: one key pair per origin, and one key agreement per peer. Not secure. */
+final class ResumingCryptoSuite implements CryptoSuite {
+    private final CryptoSuite delegate;
+    private final Map<ByteBuffer, byte[]> secrets = new HashMap<>();
+    private @Nullable AgreementKeyPair sessionKeyPair;
+
+    ResumingCryptoSuite(CryptoSuite delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public AgreementKeyPair generateAgreementKeyPair(RandomGenerator random) {
+        if (sessionKeyPair == null) {
+            sessionKeyPair = delegate.generateAgreementKeyPair(random);
+        }
+        return sessionKeyPair;
+    }
+
+    @Override
+    public byte[] hash(byte[]... parts) {
+        return delegate.hash(parts);
+    }
+
+    @Override
+    public byte[] hmac(byte[] key, byte[]... parts) {
+        return delegate.hmac(key, parts);
+    }
+
+    @Override
+    public SigningKeyPair deriveSigningKeyPair(byte[] seed) {
+        return delegate.deriveSigningKeyPair(seed);
+    }
+
+    @Override
+    public byte[] sign(SigningKeyPair keyPair, byte[] message) {
+        return delegate.sign(keyPair, message);
+    }
+
+    @Override
+    public boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
+        return delegate.verify(publicKey, message, signature);
+    }
+
+    @Override
+    public AgreementKeyPair deriveAgreementKeyPair(byte[] privateKey) {
+        return delegate.deriveAgreementKeyPair(privateKey);
+    }
+
+    @Override
+    public byte @Nullable [] agree(AgreementKeyPair keyPair, byte[] peerPublicKey) {
+        return secrets.computeIfAbsent(
+                ByteBuffer.wrap(peerPublicKey), unused -> delegate.agree(keyPair, peerPublicKey));
+    }
+
+    @Override
+    public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
+        return delegate.seal(key, nonce, associatedData, plaintext);
+    }
+
+    @Override
+    public byte @Nullable [] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext) {
+        return delegate.open(key, nonce, associatedData, ciphertext);
+    }
+
+    @Override
+    public void applyKeystream(byte[] key, long nonce, byte[] data, int offset, int length) {
+        delegate.applyKeystream(key, nonce, data, offset, length);
+    }
+}
