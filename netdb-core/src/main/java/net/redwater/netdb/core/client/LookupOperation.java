@@ -22,13 +22,13 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup: asks replicas until the tally allows a result, then saves the version before returning it (R2). */
 final class LookupOperation implements AttemptScheduler.Operation {
-
+    private static final int FIRST_CLOSEST_COUNT = 7;
+    private static final int FIRST_WITNESS_COUNT = 3;
     private static final long MIN_HEDGE_DELAY_MILLIS = 350;
     private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 800;
     private static final long RESULT_TIMEOUT_MILLIS = 9800;
@@ -83,19 +83,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (proxyRequest != null) {
             return proxyRequest;
         }
-        return attempt.index() <= (Variants.getCurrent().secondTunnel && scheduler.getResponseCount() == 0 ? 1 : 0)
-                ? createFirstRequest(attempt, groups)
-                : createRetryRequest(attempt, groups);
+        return attempt.index() == 0 ? createFirstRequest(attempt, groups) : createRetryRequest(attempt, groups);
     }
 
     @Override
     public long getHedgeDelayMillis(Attempt attempt) {
-        if (Variants.getCurrent().secondTunnel && attempt.index() == 0) {
-            return -attempt.tunnel().getRoundTripMillis();
-        }
-        if (Variants.getCurrent().clientHedgeMillis > 0) {
-            return Variants.getCurrent().clientHedgeMillis;
-        }
         return proxyAttempts.containsAttempt(attempt)
                 ? proxyAttempts.getHedgeDelayMillis(attempt)
                 : Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 4);
@@ -160,15 +152,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
         int witnessCount = 0;
         for (Contact member : targets) {
             boolean isClosest = groups.closest().contains(member);
-            boolean neededAsClosest = isClosest && closestCount++ < Variants.getCurrent().firstQueries;
-            boolean neededAsWitness =
-                    witnesses.contains(member) && witnessCount++ < Variants.getCurrent().firstWitnesses;
+            boolean neededAsClosest = isClosest && closestCount++ < FIRST_CLOSEST_COUNT;
+            boolean neededAsWitness = witnesses.contains(member) && witnessCount++ < FIRST_WITNESS_COUNT;
             if (!neededAsClosest && !neededAsWitness) {
                 spares.add(member);
             }
-        }
-        if (!Variants.getCurrent().relayHedge) {
-            targets.removeAll(spares);
         }
         return createQueries(
                 attempt, targets, spares, CompletionRules.create(targets, groups.getReadQuorums(), member -> false), 1);

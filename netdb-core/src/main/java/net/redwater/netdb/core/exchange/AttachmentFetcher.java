@@ -3,7 +3,6 @@ package net.redwater.netdb.core.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.runtime.Transport;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,6 @@ final class AttachmentFetcher {
         final BlobAssembler assembler = new BlobAssembler();
         int pullCount;
         long pulledAtMillis;
-        long hedgeDelayMillis;
         byte @Nullable [] attachment;
 
         Offer(SentQuery query, long token) {
@@ -43,22 +41,9 @@ final class AttachmentFetcher {
         this.timing = timing;
     }
 
-    /** Adds the offer of a target that sends its attachment without a pull. */
-    void addPushedOffer(SentQuery query, long token, long nowMillis) {
-        Offer offer = new Offer(query, token);
-        offer.pullCount = 1;
-        offer.pulledAtMillis = nowMillis;
-        offer.hedgeDelayMillis = 20;
-        offers.add(0, offer);
-    }
-
-    void addOffer(SentQuery query, long token, long nowMillis) {
+    void addOffer(SentQuery query, long token) {
         if (offers.size() < attachmentLimit + MAX_HEDGED_PULLS) {
-            Offer offer = new Offer(query, token);
-            offer.hedgeDelayMillis = Variants.getCurrent().pullTimeoutPerTarget
-                    ? Math.min(timing.hedgeDelayMillis(), (nowMillis - query.sentAtMillis()) * 5 / 4 + 20)
-                    : timing.hedgeDelayMillis();
-            offers.add(offer);
+            offers.add(new Offer(query, token));
         }
     }
 
@@ -78,9 +63,6 @@ final class AttachmentFetcher {
     void sendDuePulls(long nowMillis) {
         nextDeadlineMillis = FanOutTiming.NEVER;
         int missingCount = attachmentLimit - fetchedCount;
-        if (attachmentLimit == 1) {
-            missingCount *= Variants.getCurrent().parallelPulls;
-        }
         for (int index = 0; index < offers.size() && missingCount > 0; index++) {
             Offer offer = offers.get(index);
             if (offer.attachment != null) {
@@ -92,8 +74,8 @@ final class AttachmentFetcher {
                 }
                 sendPull(offer, nowMillis);
             }
-            boolean timely = offer.pullCount == 1 && nowMillis < offer.pulledAtMillis + offer.hedgeDelayMillis;
-            long delayMillis = timely ? offer.hedgeDelayMillis : timing.retransmitDelayMillis();
+            boolean timely = offer.pullCount == 1 && nowMillis < offer.pulledAtMillis + timing.hedgeDelayMillis();
+            long delayMillis = timely ? timing.hedgeDelayMillis() : timing.retransmitDelayMillis();
             nextDeadlineMillis = Math.min(nextDeadlineMillis, offer.pulledAtMillis + delayMillis);
             missingCount -= timely ? 1 : 0;
         }

@@ -8,7 +8,6 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -49,16 +48,6 @@ public final class Exchange {
             RouterIdentity identity,
             LongFunction<@Nullable Endpoint> floodfillResolver,
             LoadControl loadControl) {
-        if (Variants.getCurrent().resume) {
-            environment = new Environment(
-                    environment.clock(),
-                    environment.scheduler(),
-                    environment.random(),
-                    new ResumingCryptoSuite(environment.crypto()),
-                    environment.transport(),
-                    environment.storage(),
-                    environment.metrics());
-        }
         this.environment = environment;
         this.loadControl = loadControl;
         this.floodfillResolver = floodfillResolver;
@@ -102,7 +91,6 @@ public final class Exchange {
         FanOutPlan plan = FanOutPlan.decode(encodedRequest).limitAttachments(MAX_RELAYED_ATTACHMENTS);
         boolean admitted = relayedRequestCount < MAX_RELAYED_REQUESTS;
         relayedRequestCount++;
-        boolean cellPerAnswer = Variants.getCurrent().cellPerAnswer && plan.upload() == null && plan.spareMask() != 0;
         FanOut fanOut = new FanOut(
                 environment,
                 dispatcher,
@@ -113,13 +101,8 @@ public final class Exchange {
                 flow,
                 result -> {
                     relayedRequestCount--;
-                    byte[] response = result.encode();
-                    responseConsumer.accept(
-                            cellPerAnswer && response.length == 1 && !result.timedOut() ? new byte[0] : response);
+                    responseConsumer.accept(result.encode());
                 });
-        if (cellPerAnswer) {
-            fanOut.setAnswerConsumer(responseConsumer);
-        }
         fanOut.start();
     }
 

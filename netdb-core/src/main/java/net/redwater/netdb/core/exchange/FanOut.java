@@ -9,7 +9,6 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +41,6 @@ final class FanOut implements Cancellable {
     private Cancellable timer = Cancellable.NONE;
     private long timerAtMillis = FanOutTiming.NEVER;
     private boolean finished;
-    private @Nullable Consumer<byte[]> answerConsumer;
-    private boolean attachmentOffered;
-    private boolean attachmentForwarded;
-    private int chosenIndex = -1;
-    private long firstPullAtMillis;
 
     /** Whether a target is overloaded, so that the attachment is not worth its bytes until a quorum has answered. */
     private boolean pullDeferred;
@@ -78,44 +72,12 @@ final class FanOut implements Cancellable {
         long nowMillis = environment.clock().getMonotonicMillis();
         FanOutTiming timing =
                 FanOutTiming.create(dispatcher.getDelayEstimator().getHedgeDelayMillis(), plan.timeoutMillis());
-        if (relayFlow != null && plan.upload() == null) {
-            if (!Variants.getCurrent().relayHedge) {
-                timing = new FanOutTiming(plan.timeoutMillis(), plan.timeoutMillis());
-            }
-            if (Variants.getCurrent().chosenBody && plan.spareMask() != 0) {
-                do {
-                    chosenIndex = environment.random().nextInt(targetCount);
-                } while ((plan.spareMask() & (1 << chosenIndex)) != 0);
-                firstPullAtMillis = nowMillis + timing.hedgeDelayMillis();
-            }
-        }
         schedule = new QuerySchedule(plan, resolvedMask, timing, nowMillis);
         attachments = new AttachmentFetcher(environment.transport(), plan.attachmentLimit(), timing);
         uploads = plan.upload() == null
                 ? null
                 : new UploadSender(environment.transport(), relayFlow, plan.upload(), plan.uploadToAll(), targetCount);
         timeoutAtMillis = nowMillis + plan.timeoutMillis();
-    }
-
-    /** Forwards each answer in its own message, whose first byte is 2, or 3 if an attachment was offered. */
-    void setAnswerConsumer(Consumer<byte[]> consumer) {
-        answerConsumer = consumer;
-    }
-
-    private void forwardAnswer(FanOutResult.SealedReply reply) {
-        if (answerConsumer != null) {
-            byte[] message = new FanOutResult(List.of(reply), List.of(), false).encode();
-            message[0] = (byte) (attachmentOffered ? 3 : 2);
-            answerConsumer.accept(message);
-        }
-    }
-
-    private int generateQueryId(int targetIndex) {
-        int queryId;
-        do {
-            queryId = dispatcher.generateQueryId();
-        } while (Variants.getCurrent().chosenBody && ((queryId & 1) == 1) != (targetIndex == chosenIndex));
-        return queryId;
     }
 
     void start() {
@@ -154,17 +116,7 @@ final class FanOut implements Cancellable {
         }
         replies.add(new FanOutResult.SealedReply(query.targetIndex(), reply.nonce(), reply.ciphertext(), null));
         if (reply.hasAttachment()) {
-            attachmentOffered = true;
-            long nowMillis = environment.clock().getMonotonicMillis();
-            if (query.targetIndex() == chosenIndex) {
-                attachments.addPushedOffer(query, reply.nonce(), nowMillis);
-                firstPullAtMillis = 0;
-            } else {
-                attachments.addOffer(query, reply.nonce(), nowMillis);
-            }
-        }
-        if (!reply.refused()) {
-            forwardAnswer(replies.get(replies.size() - 1));
+            attachments.addOffer(query, reply.nonce());
         }
         if (uploads != null) {
             // This reply waited for a flood and a disk write, so it is no sample of the round trip.
@@ -187,14 +139,6 @@ final class FanOut implements Cancellable {
 
     void handleAttachment(SentQuery query, BlobFragment fragment) {
         attachments.addFragment(query.targetIndex(), fragment);
-        byte[] attachment = attachments.findAttachment(query.targetIndex());
-        for (FanOutResult.SealedReply reply : replies) {
-            if (attachment != null && reply.targetIndex() == query.targetIndex()) {
-                attachmentForwarded = true;
-                forwardAnswer(new FanOutResult.SealedReply(
-                        reply.targetIndex(), reply.nonce(), reply.ciphertext(), attachment));
-            }
-        }
         advanceState();
     }
 
@@ -217,13 +161,10 @@ final class FanOut implements Cancellable {
             deliverResult(schedule.hasSilentTarget() && nowMillis - timeoutAtMillis <= MAX_TIMER_LAG_MILLIS);
             return;
         }
-        boolean awaitsChosenBody = attachmentOffered && nowMillis < firstPullAtMillis;
         if (!pullDeferred || !attachments.isIdle() || schedule.areRulesMet()) {
-            if (!awaitsChosenBody) {
-                attachments.sendDuePulls(nowMillis);
-            }
+            attachments.sendDuePulls(nowMillis);
         }
-        if (!awaitsChosenBody && repliesComplete && attachments.isIdle()) {
+        if (repliesComplete && attachments.isIdle()) {
             deliverResult(schedule.hasSilentTarget());
             return;
         }
@@ -231,8 +172,7 @@ final class FanOut implements Cancellable {
             deliverResult(false);
             return;
         }
-        long deadlineMillis =
-                Math.min(timeoutAtMillis, awaitsChosenBody ? firstPullAtMillis : attachments.getNextDeadlineMillis());
+        long deadlineMillis = Math.min(timeoutAtMillis, attachments.getNextDeadlineMillis());
         if (!repliesComplete) {
             for (int dueMask = schedule.pollDueTargets(nowMillis); dueMask != 0; dueMask &= dueMask - 1) {
                 sendQuery(Integer.numberOfTrailingZeros(dueMask), nowMillis);
@@ -276,7 +216,7 @@ final class FanOut implements Cancellable {
             return;
         }
         QueryDatagram datagram = new QueryDatagram(
-                generateQueryId(targetIndex),
+                dispatcher.generateQueryId(),
                 plan.ephemeralKey(),
                 plan.targets().get(targetIndex).ciphertext());
         SentQuery query =
@@ -319,10 +259,6 @@ final class FanOut implements Cancellable {
 
     private void deliverResult(boolean timedOut) {
         cancel();
-        if (answerConsumer != null && schedule.areRulesMet() && attachmentOffered == attachmentForwarded) {
-            callback.accept(new FanOutResult(List.of(), List.of(), false));
-            return;
-        }
         replies.replaceAll(reply -> new FanOutResult.SealedReply(
                 reply.targetIndex(),
                 reply.nonce(),

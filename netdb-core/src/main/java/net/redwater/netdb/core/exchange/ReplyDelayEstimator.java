@@ -1,7 +1,5 @@
 package net.redwater.netdb.core.exchange;
 
-import net.redwater.netdb.core.runtime.Variants;
-
 /**
  * Estimates when a reply is late, with the smoothed mean and deviation of RFC 6298. One estimate covers all floodfills,
  * because a router rarely queries the same one twice.
@@ -26,7 +24,7 @@ final class ReplyDelayEstimator {
             deviationMillis += (Math.abs(sampleMillis - meanMillis) - deviationMillis) / 16;
             meanMillis += (sampleMillis - meanMillis) / 16;
         }
-        long estimateMillis = (long) Math.ceil(meanMillis + Variants.getCurrent().hedgeDeviations * deviationMillis);
+        long estimateMillis = (long) Math.ceil(meanMillis + 4 * deviationMillis);
         hedgeDelayMillis = Math.max(MIN_HEDGE_DELAY_MILLIS, Math.min(MAX_HEDGE_DELAY_MILLIS, estimateMillis));
     }
 

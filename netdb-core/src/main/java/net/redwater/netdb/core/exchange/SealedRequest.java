@@ -22,10 +22,6 @@ public final class SealedRequest {
     private final List<Request.Target> targets;
     private final @Nullable ReplyCipher[] replyCiphers;
     private final FanOutPlan plan;
-    private final List<FanOutResult.SealedReply> answers = new ArrayList<>();
-    private int answerMask;
-    private boolean attachmentOffered;
-    private boolean attachmentReceived;
 
     SealedRequest(Environment environment, byte[] prologue, Request request) {
         crypto = environment.crypto();
@@ -75,25 +71,6 @@ public final class SealedRequest {
     /** Decrypts the output of {@link Exchange#relay}, omitting forged replies, or throws {@link MalformedMessageException}. */
     public Response openResponse(byte[] encodedResponse) {
         return openResult(FanOutResult.decode(encodedResponse));
-    }
-
-    /** Adds a message with one answer, and returns the response once the request's rules hold. */
-    public @Nullable Response addAnswer(byte[] message) {
-        attachmentOffered |= message[0] == 3;
-        message[0] = 0;
-        FanOutResult.SealedReply answer = FanOutResult.decode(message).replies().get(0);
-        if (answer.attachment() != null) {
-            attachmentReceived = true;
-            answers.removeIf(earlier -> earlier.targetIndex() == answer.targetIndex());
-            answers.add(answer);
-        } else if ((answerMask & (1 << answer.targetIndex())) == 0) {
-            answers.add(answer);
-        }
-        answerMask |= 1 << answer.targetIndex();
-        boolean complete = attachmentOffered == attachmentReceived
-                && plan.rules().stream()
-                        .allMatch(rule -> Integer.bitCount(rule.targetMask() & answerMask) >= rule.replyCount());
-        return complete ? openResult(new FanOutResult(answers, List.of(), false)) : null;
     }
 
     FanOutPlan getPlan() {

@@ -7,7 +7,6 @@ import net.redwater.netdb.core.crypto.NoiseN;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
@@ -165,9 +164,6 @@ final class ServedQuery implements IncomingRequest {
         pendingUpload = null;
         memoryAccount.accept(replyDatagram.length + attachmentLength);
         sendLatestDatagram(flow != null);
-        if (Variants.getCurrent().chosenBody && (queryId & 1) == 1) {
-            handlePull(new FragmentRequest(queryId, token, 0xff));
-        }
     }
 
     /** A datagram that is not admitted stays ready, so that a retransmission of the query can still get it. */

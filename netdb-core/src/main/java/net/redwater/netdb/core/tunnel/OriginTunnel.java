@@ -12,7 +12,6 @@ import net.redwater.netdb.core.exchange.SealedRequest;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.onion.Frame;
 import net.redwater.netdb.core.tunnel.onion.FrameType;
@@ -202,12 +201,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         if (pending == null) {
             return;
         }
-        Response response = Variants.getCurrent().cellPerAnswer && message[0] >= 2
-                ? pending.sealedRequest().addAnswer(message)
-                : pending.sealedRequest().openResponse(message);
-        if (response == null) {
-            return;
-        }
+        Response response = pending.sealedRequest().openResponse(message);
         pendingRequests.remove(messageId);
         if (response.timedOut() || response.replies().isEmpty()) {
             listener.handleMissedResponse(this);

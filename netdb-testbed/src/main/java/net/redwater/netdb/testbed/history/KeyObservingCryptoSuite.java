@@ -5,7 +5,6 @@ import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
-import net.redwater.netdb.core.runtime.Variants;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call to {@code delegate}, and every ephemeral key pair to {@code observer}. */
@@ -14,7 +13,6 @@ record KeyObservingCryptoSuite(CryptoSuite delegate, Consumer<AgreementKeyPair> 
     public AgreementKeyPair generateAgreementKeyPair(RandomGenerator random) {
         AgreementKeyPair keyPair = delegate.generateAgreementKeyPair(random);
         observer.accept(keyPair);
-        Variants.getCurrent().x25519Count++;
         return keyPair;
     }
 
@@ -50,7 +48,6 @@ record KeyObservingCryptoSuite(CryptoSuite delegate, Consumer<AgreementKeyPair> 
 
     @Override
     public byte @Nullable [] agree(AgreementKeyPair keyPair, byte[] peerPublicKey) {
-        Variants.getCurrent().x25519Count++;
         return delegate.agree(keyPair, peerPublicKey);
     }
 

@@ -1,13 +1,14 @@
 package net.redwater.netdb.core.tunnel.link;
 
 import net.redwater.netdb.core.runtime.Transport;
-import net.redwater.netdb.core.runtime.Variants;
 
 /** The fixed sizes of cells (R11). journal/tunnel-cells.md gives the reason for each. */
 public final class CellSizes {
     public static final int MAX_BODY_BYTES = Transport.MAX_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;
 
-    public static final int MIN_BODY_BYTES = 48 - LinkCodec.CELL_OVERHEAD_BYTES;
+    private static final int[] DATAGRAM_BYTES = {48, 336, 544, 800, 1040, Transport.MAX_DATAGRAM_BYTES};
+
+    public static final int MIN_BODY_BYTES = roundUpBodyBytes(0);
 
     private CellSizes() {}
 
@@ -17,7 +18,7 @@ public final class CellSizes {
 
     /** Returns the smallest body size that holds {@code byteCount} bytes. */
     public static int roundUpBodyBytes(int byteCount) {
-        for (int datagramBytes : Variants.getCurrent().cellSizes) {
+        for (int datagramBytes : DATAGRAM_BYTES) {
             if (byteCount <= datagramBytes - LinkCodec.CELL_OVERHEAD_BYTES) {
                 return datagramBytes - LinkCodec.CELL_OVERHEAD_BYTES;
             }

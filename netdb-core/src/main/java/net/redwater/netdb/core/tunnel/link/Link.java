@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.tunnel.link;
 
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.DatagramType;
 
 /**
@@ -63,11 +62,7 @@ public final class Link {
     public void sendCell(int sequence, byte[] body) {
         if (peerValidated) {
             LinkPacket packet = new LinkPacket(DatagramType.CELL, takeAcknowledgment(), sequence, body);
-            if (Variants.getCurrent().linkRetransmission) {
-                sendQueue.sendDatagram(sequence, codec.encode(packet));
-            } else {
-                table.getEnvironment().transport().send(id.peer(), codec.encode(packet));
-            }
+            sendQueue.sendDatagram(sequence, codec.encode(packet));
         }
     }
 
@@ -120,7 +115,7 @@ public final class Link {
         // Duplicates are acknowledged too, because the first acknowledgment may have been lost.
         if (window.getHighestSequence() - sequence > MAX_UNACKNOWLEDGED_CELLS) {
             sendControl(DatagramType.LINK_ACK, window.createAcknowledgment(sequence, 0));
-        } else if (Variants.getCurrent().linkRetransmission) {
+        } else {
             scheduleAcknowledgment(nowMillis);
         }
         if (accepted) {
@@ -132,7 +127,7 @@ public final class Link {
         if (++unacknowledgedCellCount == MAX_UNACKNOWLEDGED_CELLS) {
             sendAcknowledgment();
         } else if (!acknowledgmentTimer.isSet()) {
-            acknowledgmentTimer.setDeadline(nowMillis + sendQueue.getAckDelayMillis(15));
+            acknowledgmentTimer.setDeadline(nowMillis + MAX_ACK_DELAY_MILLIS);
         }
     }
 

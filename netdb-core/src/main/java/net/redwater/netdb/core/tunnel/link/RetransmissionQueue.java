@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Variants;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /** Sends the cells of one link, and retransmits those that the peer does not acknowledge in time. */
@@ -64,12 +63,6 @@ final class RetransmissionQueue {
         updateTimer();
     }
 
-    int getAckDelayMillis(int longLinkMillis) {
-        return roundTrip.getMeanMillis() >= longLinkMillis
-                ? Variants.getCurrent().longLinkAckMillis
-                : Link.MAX_ACK_DELAY_MILLIS;
-    }
-
     void close() {
         budget.releaseBuffers(entries.size());
         entries.clear();
@@ -118,7 +111,7 @@ final class RetransmissionQueue {
     }
 
     private long getDeadlineMillis(Entry entry) {
-        long timeoutMillis = roundTrip.getUpperBoundMillis() + getAckDelayMillis(30);
+        long timeoutMillis = roundTrip.getUpperBoundMillis() + Link.MAX_ACK_DELAY_MILLIS;
         return entry.lastSentMillis + timeoutMillis * entry.transmissionCount;
     }
 }

@@ -61,9 +61,7 @@ final class TerminatingTunnel extends EstablishedTunnel {
                         TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
         service.getExchange().relay(request, flow, response -> {
             receiptTimer.cancel();
-            if (response.length > 0) {
-                Frame.splitMessage(messageId, response).forEach(this::sendFrame);
-            }
+            Frame.splitMessage(messageId, response).forEach(this::sendFrame);
         });
     }
 
