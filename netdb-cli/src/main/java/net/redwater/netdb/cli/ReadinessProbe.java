@@ -4,9 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.Optional;
 import net.redwater.netdb.core.record.RecordKey;
+import org.jspecify.annotations.Nullable;
 
-/** Waits until a router that is starting is healthy and finds another router's record. */
-record ReadinessProbe(ApiClient api, RecordKey peerKey) {
+/** Waits until a router that is starting is healthy and, unless {@code peerKey} is null, finds that router's record. */
+record ReadinessProbe(ApiClient api, @Nullable RecordKey peerKey) {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final long POLL_INTERVAL_MILLIS = 100;
 
@@ -28,6 +29,9 @@ record ReadinessProbe(ApiClient api, RecordKey peerKey) {
             JsonNode status = api.getStatus();
             if (!status.path("healthy").asBoolean()) {
                 return Optional.of(status.path("problems").toString());
+            }
+            if (peerKey == null) {
+                return Optional.empty();
             }
             JsonNode result = api.lookupRecord(peerKey, null);
             return Results.getExitCode(result) == ExitCodes.SUCCESS

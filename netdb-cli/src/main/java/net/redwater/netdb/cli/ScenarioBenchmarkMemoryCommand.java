@@ -73,7 +73,7 @@ final class ScenarioBenchmarkMemoryCommand implements Callable<Integer> {
             RouterProcess router = scope.openResource(() -> Devnet.start(List.of(directory), List.of()))
                     .getRouters()
                     .get(0);
-            new ReadinessProbe(router.api(), floodfill.routerKey()).waitUntilReady(router::requireAlive);
+            new ReadinessProbe(router.api(), null).waitUntilReady(router::requireAlive);
             printSamples(router, SteadyLoad.start(loop, database, network, floodfill, range, duration));
         }
         return ExitCodes.SUCCESS;
