@@ -53,10 +53,7 @@ final class ApiClient {
 
     /** Returns the URL at which this host reaches a server that listens on {@code endpoint}. */
     static String formatUrl(Endpoint endpoint) {
-        return "http://"
-                + (endpoint.toSocketAddress().getAddress().isAnyLocalAddress()
-                        ? "localhost:" + endpoint.port()
-                        : endpoint);
+        return "http://" + (endpoint.isWildcard() ? "localhost:" + endpoint.port() : endpoint);
     }
 
     String getBaseUrl() {

@@ -44,7 +44,7 @@ final class InitCommand implements Callable<Integer> {
         Endpoint endpoint = config.udpAdvertise().orElse(config.udpListen());
         String key = identity.key().toString();
         String contact = null;
-        if (endpoint.toSocketAddress().getAddress().isAnyLocalAddress()) {
+        if (endpoint.isWildcard()) {
             output.printProgress("Printing only the router key. A founder needs a contact: set udp_advertise in "
                     + directory.getConfigFile() + " and run this command again.");
         } else {

@@ -15,7 +15,6 @@ import net.redwater.netdb.core.wire.Endpoint;
  * take a port before its router starts or while it is down.
  */
 final class LoopbackPorts {
-    private static final int LOOPBACK_ADDRESS = 0x7f000001;
     private static final int MIN_PORT = 10_000;
     private static final int MAX_PORT = 32_767;
     private static final int MAX_ATTEMPT_COUNT = 10_000;
@@ -30,8 +29,7 @@ final class LoopbackPorts {
                 throw new IOException(
                         "cannot find " + count + " free loopback ports from " + MIN_PORT + " to " + MAX_PORT);
             }
-            Endpoint endpoint = Endpoint.ofIpv4(
-                    LOOPBACK_ADDRESS, ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT + 1));
+            Endpoint endpoint = Endpoint.ofLoopback(ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT + 1));
             if (isFree(endpoint)) {
                 endpoints.add(endpoint);
             }

@@ -53,7 +53,7 @@ public final class Client implements AutoCloseable {
                         .lookup(
                                 target,
                                 metrics.startLookup()
-                                        .andThen(result -> callback.accept(Results.toLookupResult(result)))),
+                                        .andThen(result -> callback.accept(ResultMapper.toLookupResult(result)))),
                 failure -> failure);
     }
 

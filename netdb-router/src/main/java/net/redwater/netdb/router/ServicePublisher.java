@@ -96,7 +96,7 @@ final class ServicePublisher {
         @Override
         public void handleResult(OperationResult result) {
             metrics.recordPublish(result);
-            reportResult(Results.toPublishResult(result));
+            reportResult(ResultMapper.toPublishResult(result));
         }
 
         @Override

@@ -1,7 +1,7 @@
 package net.redwater.netdb.core.client;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Environment;
@@ -22,7 +22,7 @@ final class HotKeys {
     private record Entry(long expiryMillis, @Nullable KnownProxy proxy) {}
 
     private final Environment environment;
-    private final Map<RecordKey, Entry> entries = new LinkedHashMap<>();
+    private final Map<RecordKey, Entry> entries = new BoundedMap<>(MAX_KEY_COUNT);
 
     HotKeys(Environment environment) {
         this.environment = environment;
@@ -46,9 +46,6 @@ final class HotKeys {
                 : environment.clock().getMonotonicMillis()
                         + environment.random().nextLong(MIN_RETENTION_MILLIS, MAX_RETENTION_MILLIS);
         entries.put(key, new Entry(expiryMillis, proxy));
-        if (entries.size() > MAX_KEY_COUNT) {
-            entries.remove(entries.keySet().iterator().next());
-        }
     }
 
     void removeKey(RecordKey key) {

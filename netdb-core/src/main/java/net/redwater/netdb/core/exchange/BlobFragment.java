@@ -23,7 +23,7 @@ record BlobFragment(int queryId, long token, int index, int count, byte[] data) 
     static BlobFragment decode(byte[] datagram) {
         ByteReader reader = new ByteReader(datagram);
         boolean hasToken = reader.readU8() == DatagramType.UPLOAD.getCode();
-        int queryId = (int) reader.readU32();
+        int queryId = reader.readInt();
         long token = hasToken ? reader.readLong() : 0;
         int numbering = reader.readU8();
         int index = numbering >>> COUNT_BITS;
@@ -39,9 +39,7 @@ record BlobFragment(int queryId, long token, int index, int count, byte[] data) 
     }
 
     byte[] encode(DatagramType type) {
-        ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + data.length)
-                .writeU8(type.getCode())
-                .writeU32(Integer.toUnsignedLong(queryId));
+        ByteWriter writer = type.createWriter(MAX_HEADER_BYTES + data.length).writeInt(queryId);
         if (type == DatagramType.UPLOAD) {
             writer.writeLong(token);
         }

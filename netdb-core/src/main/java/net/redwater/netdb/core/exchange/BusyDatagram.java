@@ -9,8 +9,8 @@ record BusyDatagram(int queryId, int retryAfterMillis) {
     private static final int RETRY_AFTER_UNIT_MILLIS = 100;
 
     static BusyDatagram decode(byte[] datagram) {
-        ByteReader reader = new ByteReader(datagram).skip(1);
-        BusyDatagram busy = new BusyDatagram((int) reader.readU32(), readRetryAfter(reader));
+        ByteReader reader = DatagramType.createReader(datagram);
+        BusyDatagram busy = new BusyDatagram(reader.readInt(), readRetryAfter(reader));
         reader.requireEnd();
         return busy;
     }
@@ -24,9 +24,7 @@ record BusyDatagram(int queryId, int retryAfterMillis) {
     }
 
     byte[] encode() {
-        ByteWriter writer = new ByteWriter(2 + Integer.BYTES)
-                .writeU8(DatagramType.BUSY.getCode())
-                .writeU32(Integer.toUnsignedLong(queryId));
+        ByteWriter writer = DatagramType.BUSY.createWriter(2 + Integer.BYTES).writeInt(queryId);
         return writeRetryAfter(writer, retryAfterMillis).toByteArray();
     }
 }

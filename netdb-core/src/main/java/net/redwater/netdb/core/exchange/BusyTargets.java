@@ -1,7 +1,7 @@
 package net.redwater.netdb.core.exchange;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +13,13 @@ final class BusyTargets {
     static final long RETENTION_MILLIS = 8000;
     private static final int MAX_TARGET_COUNT = 256;
 
-    private final Map<Endpoint, Notice> notices = new LinkedHashMap<>();
+    private final Map<Endpoint, Notice> notices = new BoundedMap<>(MAX_TARGET_COUNT);
 
     private record Notice(int retryAfterMillis, long expiresAtMillis) {}
 
     void addTarget(Endpoint endpoint, int retryAfterMillis, long nowMillis) {
-        if (notices.remove(endpoint) == null && notices.size() == MAX_TARGET_COUNT) {
-            notices.remove(notices.keySet().iterator().next());
-        }
+        // Removed first, so that the entry becomes the newest.
+        notices.remove(endpoint);
         notices.put(endpoint, new Notice(retryAfterMillis, nowMillis + RETENTION_MILLIS));
     }
 

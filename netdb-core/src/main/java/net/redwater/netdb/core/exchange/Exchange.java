@@ -8,7 +8,6 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
@@ -51,7 +50,7 @@ public final class Exchange {
         this.environment = environment;
         this.loadControl = loadControl;
         this.floodfillResolver = floodfillResolver;
-        prologue = new ByteWriter(Long.BYTES).writeLong(parameters.networkId()).toByteArray();
+        prologue = parameters.createNoisePrologue();
         dispatcher = new FanOutDispatcher(environment);
         server = new QueryServer(environment, loadControl, prologue, identity.encryptionKeyPair());
     }

@@ -3,7 +3,6 @@ package net.redwater.netdb.core.exchange;
 import java.util.Arrays;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 
@@ -15,16 +14,15 @@ record FragmentRequest(int queryId, long token, int fragmentMask) {
     static final int MAX_COUNT_PER_BLOB = 3;
 
     static FragmentRequest decode(byte[] datagram) {
-        ByteReader reader = new ByteReader(datagram).skip(1);
-        FragmentRequest request = new FragmentRequest((int) reader.readU32(), reader.readLong(), reader.readU8());
+        ByteReader reader = DatagramType.createReader(datagram);
+        FragmentRequest request = new FragmentRequest(reader.readInt(), reader.readLong(), reader.readU8());
         reader.requireEnd();
         return request;
     }
 
     byte[] encode(DatagramType type) {
-        return new ByteWriter(BYTES)
-                .writeU8(type.getCode())
-                .writeU32(Integer.toUnsignedLong(queryId))
+        return type.createWriter(BYTES)
+                .writeInt(queryId)
                 .writeLong(token)
                 .writeU8(fragmentMask)
                 .toByteArray();

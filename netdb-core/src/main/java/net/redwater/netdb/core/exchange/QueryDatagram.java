@@ -2,7 +2,6 @@ package net.redwater.netdb.core.exchange;
 
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 
 /** A QUERY. {@code queryId} is random for each target, so that one target cannot spoof the reply of another. */
@@ -11,15 +10,15 @@ record QueryDatagram(int queryId, byte[] ephemeralKey, byte[] ciphertext) {
     private static final int MAX_AMPLIFICATION = 3;
 
     static QueryDatagram decode(byte[] datagram) {
-        ByteReader reader = new ByteReader(datagram).skip(1);
+        ByteReader reader = DatagramType.createReader(datagram);
         return new QueryDatagram(
-                (int) reader.readU32(), reader.readBytes(CryptoSuite.KEY_BYTES), reader.readRemainingBytes());
+                reader.readInt(), reader.readBytes(CryptoSuite.KEY_BYTES), reader.readRemainingBytes());
     }
 
     byte[] encode() {
-        return new ByteWriter(getLength())
-                .writeU8(DatagramType.QUERY.getCode())
-                .writeU32(Integer.toUnsignedLong(queryId))
+        return DatagramType.QUERY
+                .createWriter(getLength())
+                .writeInt(queryId)
                 .writeBytes(ephemeralKey)
                 .writeBytes(ciphertext)
                 .toByteArray();

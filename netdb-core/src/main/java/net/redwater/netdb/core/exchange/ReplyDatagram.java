@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.exchange;
 
 import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
@@ -18,8 +17,8 @@ record ReplyDatagram(
     private static final int DEFERRED_FLAG = 4;
 
     static ReplyDatagram decode(byte[] datagram) {
-        ByteReader reader = new ByteReader(datagram).skip(1);
-        int queryId = (int) reader.readU32();
+        ByteReader reader = DatagramType.createReader(datagram);
+        int queryId = reader.readInt();
         int flags = reader.readU8();
         int variant = flags & ~DEFERRED_FLAG;
         if (variant > HAS_ATTACHMENT_FLAG) {
@@ -35,9 +34,9 @@ record ReplyDatagram(
     }
 
     byte[] encode() {
-        return new ByteWriter(HEADER_BYTES + ciphertext.length)
-                .writeU8(DatagramType.REPLY.getCode())
-                .writeU32(Integer.toUnsignedLong(queryId))
+        return DatagramType.REPLY
+                .createWriter(HEADER_BYTES + ciphertext.length)
+                .writeInt(queryId)
                 .writeU8((refused ? REFUSED_FLAG : 0)
                         | (hasAttachment ? HAS_ATTACHMENT_FLAG : 0)
                         | (deferred ? DEFERRED_FLAG : 0))

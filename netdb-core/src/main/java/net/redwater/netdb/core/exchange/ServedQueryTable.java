@@ -25,10 +25,8 @@ final class ServedQueryTable {
 
     /** Peers choose both fields. Being comparable keeps lookups logarithmic even if they make hash codes collide. */
     record Key(Endpoint source, int queryId) implements Comparable<Key> {
-        private static final Comparator<Key> ORDER = Comparator.comparingInt(Key::queryId)
-                .thenComparingLong(key -> key.source().addressHigh())
-                .thenComparingLong(key -> key.source().addressLow())
-                .thenComparingInt(key -> key.source().port());
+        private static final Comparator<Key> ORDER =
+                Comparator.comparingInt(Key::queryId).thenComparing(Key::source);
 
         @Override
         public int compareTo(Key other) {

@@ -6,7 +6,6 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +15,7 @@ record Member(Floodfill floodfill, long activationMillis) {
     private static final long MAX_TIME_MILLIS = 1L << 48;
 
     static Member read(ByteReader reader) {
-        Contact contact =
-                new Contact(RecordKey.read(reader), reader.readBytes(CryptoSuite.KEY_BYTES), Endpoint.read(reader));
-        return new Member(new Floodfill(contact, readTime(reader)), readTime(reader));
+        return new Member(new Floodfill(Contact.read(reader), readTime(reader)), readTime(reader));
     }
 
     static long readTime(ByteReader reader) {
@@ -30,9 +27,7 @@ record Member(Floodfill floodfill, long activationMillis) {
     }
 
     ByteWriter write(ByteWriter writer) {
-        Contact contact = getContact();
-        contact.routerKey().write(writer);
-        contact.endpoint().write(writer.writeBytes(contact.encryptionKey()));
+        getContact().write(writer);
         return writer.writeLong(getOptInMillis()).writeLong(activationMillis);
     }
 

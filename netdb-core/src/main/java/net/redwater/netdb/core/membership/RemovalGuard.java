@@ -1,7 +1,5 @@
 package net.redwater.netdb.core.membership;
 
-import net.redwater.netdb.core.record.NetworkParameters;
-
 /**
  * Allows removals only while more than two thirds of the floodfills are reachable (R15), so at most one side of a
  * partition removes the other, and a table never shrinks below three members.
@@ -59,8 +57,7 @@ final class RemovalGuard {
      * nothing that was saved before the loss, and the survivors may carry on without them.
      */
     boolean isLossLasting() {
-        NetworkParameters parameters = context.getParameters();
-        long lifetimeMillis = Math.max(parameters.routerLifetimeMillis(), parameters.serviceLifetimeMillis());
-        return context.getMonotonicMillis() - lossStartMillis > lifetimeMillis + 2 * parameters.maxClockSkewMillis();
+        return context.getMonotonicMillis() - lossStartMillis
+                > context.getParameters().getMaxRetentionMillis();
     }
 }

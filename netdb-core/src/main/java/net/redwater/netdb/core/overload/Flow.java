@@ -34,17 +34,17 @@ public final class Flow {
 
     /** Accounts for a datagram that is no blob fragment. */
     public void chargeDatagram(int payloadBytes) {
-        share.chargeBytes(key, sourceId, Uplink.getWireBytes(source, payloadBytes));
+        share.chargeBytes(key, sourceId, source.getWireBytes(payloadBytes));
     }
 
     /** Accounts for uploads that are being sent or will be. */
     public void chargeUploads(int uploadBytes, int copyCount) {
-        share.chargeBlob(key, sourceId, (double) copyCount * Uplink.getWireBytes(source, uploadBytes));
+        share.chargeBlob(key, sourceId, (double) copyCount * source.getWireBytes(uploadBytes));
     }
 
     /** Accounts for the expected cost of offering an attachment; most offers are never pulled. */
     public void chargeOffer(int attachmentBytes) {
-        share.chargeBlob(key, sourceId, share.recordOffer() * Uplink.getWireBytes(source, attachmentBytes));
+        share.chargeBlob(key, sourceId, share.recordOffer() * source.getWireBytes(attachmentBytes));
     }
 
     public void recordPull() {

@@ -12,8 +12,6 @@ import net.redwater.netdb.core.wire.Endpoint;
  * would have. It delays nothing. Admission keeps the backlog short, so dropping a datagram is the last resort.
  */
 final class Uplink implements Transport {
-    private static final int IPV4_HEADER_BYTES = 28;
-    private static final int IPV6_HEADER_BYTES = 48;
     private static final int MAX_BACKLOG_MILLIS = 1000;
     private static final int SATURATED_BACKLOG_MILLIS = 800;
 
@@ -41,14 +39,10 @@ final class Uplink implements Transport {
                 .getCounter("bandwidth_dropped_datagrams", "Datagrams not sent because of the bandwidth limit.");
     }
 
-    static int getWireBytes(Endpoint peer, int payloadBytes) {
-        return payloadBytes + (peer.isIpv4() ? IPV4_HEADER_BYTES : IPV6_HEADER_BYTES);
-    }
-
     @Override
     public void send(Endpoint destination, byte[] datagram) {
         long nowMillis = clock.getMonotonicMillis();
-        int wireBytes = getWireBytes(destination, datagram.length);
+        int wireBytes = destination.getWireBytes(datagram.length);
         if (sentBytes.getLevelBytes(nowMillis) + wireBytes > MAX_BACKLOG_MILLIS * bytesPerMilli) {
             droppedCounter.increment();
             return;

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.record;
 
 import java.time.Duration;
+import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
  * The constants that all routers of a network share.
@@ -30,6 +31,11 @@ public record NetworkParameters(
                 Duration.ofMinutes(66).toMillis(),
                 Duration.ofMinutes(1).toMillis(),
                 true);
+    }
+
+    /** Returns the prologue that binds a Noise handshake to this network. */
+    public byte[] createNoisePrologue() {
+        return new ByteWriter(Long.BYTES).writeLong(networkId).toByteArray();
     }
 
     public long getLifetimeMillis(RecordType type) {

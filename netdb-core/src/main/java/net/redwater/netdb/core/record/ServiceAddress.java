@@ -2,9 +2,9 @@ package net.redwater.netdb.core.record;
 
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Checksums;
 import org.bouncycastle.util.encoders.Base32;
 
 /**
@@ -58,9 +58,7 @@ public record ServiceAddress(RecordKey key, long secretHigh, long secretLow) imp
                 .writeBytes(FORMAT_PREFIX)
                 .writeBytes(key.toByteArray())
                 .writeBytes(getSecret());
-        CRC32C checksum = new CRC32C();
-        checksum.update(writer.toByteArray());
-        return Base32.toBase32String(writer.writeU32(checksum.getValue()).toByteArray())
-                .toLowerCase(Locale.ROOT);
+        int checksum = Checksums.computeCrc32c(writer.toByteArray());
+        return Base32.toBase32String(writer.writeInt(checksum).toByteArray()).toLowerCase(Locale.ROOT);
     }
 }

@@ -16,6 +16,14 @@ public record Environment(
         return new Environment(clock, scheduler, random, crypto, newTransport, storage, metrics);
     }
 
+    public Environment withCrypto(CryptoSuite newCrypto) {
+        return new Environment(clock, scheduler, random, newCrypto, transport, storage, metrics);
+    }
+
+    public Environment withStorage(Storage newStorage) {
+        return new Environment(clock, scheduler, random, crypto, transport, newStorage, metrics);
+    }
+
     public byte[] generateRandomBytes(int byteCount) {
         byte[] bytes = new byte[byteCount];
         random.nextBytes(bytes);

@@ -1,11 +1,8 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.core.wire.Endpoint;
 
 /** A first hop, and what the router's own builds and probes have shown about it. */
 final class FirstHop {
@@ -51,14 +48,11 @@ final class FirstHop {
     }
 
     static FirstHop read(ByteReader reader) {
-        Contact contact =
-                new Contact(RecordKey.read(reader), reader.readBytes(CryptoSuite.KEY_BYTES), Endpoint.read(reader));
-        return new FirstHop(contact, reader.readU8());
+        return new FirstHop(Contact.read(reader), reader.readU8());
     }
 
     void write(ByteWriter writer) {
-        contact.routerKey().write(writer);
-        contact.endpoint().write(writer.writeBytes(contact.encryptionKey()));
+        contact.write(writer);
         writer.writeU8(sampleSize);
     }
 

@@ -23,6 +23,10 @@ public final class ByteReader {
         return readUnsigned(4);
     }
 
+    public int readInt() {
+        return (int) readU32();
+    }
+
     public long readLong() {
         return readUnsigned(Long.BYTES);
     }

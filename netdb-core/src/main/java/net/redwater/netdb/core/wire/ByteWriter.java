@@ -27,6 +27,10 @@ public final class ByteWriter {
         return writeUnsigned(value, 4);
     }
 
+    public ByteWriter writeInt(int value) {
+        return writeU32(Integer.toUnsignedLong(value));
+    }
+
     public ByteWriter writeLong(long value) {
         return writeUnsigned(value, Long.BYTES);
     }

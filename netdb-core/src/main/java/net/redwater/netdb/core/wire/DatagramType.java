@@ -44,6 +44,21 @@ public enum DatagramType {
         return type;
     }
 
+    /** Returns the type of {@code datagram}, or null if it is empty or its first byte is unknown. */
+    public static @Nullable DatagramType find(byte[] datagram) {
+        return datagram.length == 0 ? null : BY_CODE[datagram[0] & 0xff];
+    }
+
+    /** Returns a reader positioned after the type byte of {@code datagram}. */
+    public static ByteReader createReader(byte[] datagram) {
+        return new ByteReader(datagram).skip(1);
+    }
+
+    /** Returns a writer that holds this type's byte. */
+    public ByteWriter createWriter(int initialCapacity) {
+        return new ByteWriter(initialCapacity).writeU8(code);
+    }
+
     public int getCode() {
         return code;
     }

@@ -7,6 +7,11 @@ import java.nio.ByteBuffer;
 
 /** A UDP address. The two longs hold an IPv6 address; IPv4 addresses are IPv4-mapped. */
 public record Endpoint(long addressHigh, long addressLow, int port) implements Comparable<Endpoint> {
+    /** The IP and UDP headers of one datagram. */
+    public static final int IPV4_HEADER_BYTES = 28;
+
+    private static final int IPV6_HEADER_BYTES = 48;
+    private static final int IPV4_LOOPBACK_ADDRESS = 0x7f000001;
     private static final long IPV4_MAPPED_PREFIX = 0xffffL << Integer.SIZE;
 
     public Endpoint {
@@ -17,6 +22,11 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
 
     public static Endpoint ofIpv4(int address, int port) {
         return new Endpoint(0, IPV4_MAPPED_PREFIX | Integer.toUnsignedLong(address), port);
+    }
+
+    /** Returns {@code port} of 127.0.0.1. */
+    public static Endpoint ofLoopback(int port) {
+        return ofIpv4(IPV4_LOOPBACK_ADDRESS, port);
     }
 
     /** Converts a resolved socket address. */
@@ -30,7 +40,7 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
     public static Endpoint read(ByteReader reader) {
         int family = reader.readU8();
         return switch (family) {
-            case 4 -> ofIpv4((int) reader.readU32(), reader.readU16());
+            case 4 -> ofIpv4(reader.readInt(), reader.readU16());
             case 6 -> new Endpoint(reader.readLong(), reader.readLong(), reader.readU16());
             default -> throw new MalformedMessageException("address family is " + family + ", expected 4 or 6");
         };
@@ -47,6 +57,11 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
     /** Returns whether the address is {@code 0.0.0.0} or {@code ::}, to which no peer can send. */
     public boolean isWildcard() {
         return addressHigh == 0 && (addressLow == 0 || addressLow == IPV4_MAPPED_PREFIX);
+    }
+
+    /** Returns the size of a datagram to or from this endpoint, IP and UDP headers included. */
+    public int getWireBytes(int payloadBytes) {
+        return payloadBytes + (isIpv4() ? IPV4_HEADER_BYTES : IPV6_HEADER_BYTES);
     }
 
     public Endpoint withPort(int newPort) {
@@ -83,7 +98,7 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
 
     private ByteWriter writeAddress(ByteWriter writer) {
         return isIpv4()
-                ? writer.writeU32(addressLow & 0xffffffffL)
+                ? writer.writeInt((int) addressLow)
                 : writer.writeLong(addressHigh).writeLong(addressLow);
     }
 }

@@ -17,7 +17,6 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
-import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -30,6 +29,7 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
+import net.redwater.netdb.core.testing.ReadyMembership;
 import net.redwater.netdb.core.testing.TestHost;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
@@ -116,7 +116,7 @@ final class DirectoryFixture {
         return results.get(0);
     }
 
-    final class Router implements MembershipView, TunnelPool {
+    final class Router implements ReadyMembership, TunnelPool {
         final TestHost host = network.addHost();
         final RouterIdentity identity =
                 RouterIdentity.derive(records.crypto, host.getEnvironment().generateRandomBytes(32));
@@ -164,21 +164,6 @@ final class DirectoryFixture {
         @Override
         public FloodfillTable getTable() {
             return table;
-        }
-
-        @Override
-        public List<FloodfillTable> getWriteTables() {
-            return List.of(table);
-        }
-
-        @Override
-        public boolean isReady() {
-            return true;
-        }
-
-        @Override
-        public boolean isIsolated() {
-            return false;
         }
 
         @Override

@@ -3,7 +3,7 @@ package net.redwater.netdb.core.membership;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
-import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 
@@ -11,8 +11,10 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
  * Replaces the public-key operations by insecure cheap ones, so that a test can run minutes of heartbeats. A wrong key
  * or a changed message still fails.
  */
-final class FastCryptoSuite implements CryptoSuite {
-    private final CryptoSuite symmetric = new StandardCryptoSuite();
+final class FastCryptoSuite extends ForwardingCryptoSuite {
+    FastCryptoSuite() {
+        super(new StandardCryptoSuite());
+    }
 
     @Override
     public SigningKeyPair deriveSigningKeyPair(byte[] seed) {
@@ -48,30 +50,5 @@ final class FastCryptoSuite implements CryptoSuite {
             secret[index] ^= peerPublicKey[index];
         }
         return secret;
-    }
-
-    @Override
-    public byte[] hash(byte[]... parts) {
-        return symmetric.hash(parts);
-    }
-
-    @Override
-    public byte[] hmac(byte[] key, byte[]... parts) {
-        return symmetric.hmac(key, parts);
-    }
-
-    @Override
-    public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
-        return symmetric.seal(key, nonce, associatedData, plaintext);
-    }
-
-    @Override
-    public byte[] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext) {
-        return symmetric.open(key, nonce, associatedData, ciphertext);
-    }
-
-    @Override
-    public void applyKeystream(byte[] key, long nonce, byte[] data, int offset, int length) {
-        symmetric.applyKeystream(key, nonce, data, offset, length);
     }
 }

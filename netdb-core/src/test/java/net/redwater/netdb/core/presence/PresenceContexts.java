@@ -3,6 +3,7 @@ package net.redwater.netdb.core.presence;
 import net.redwater.netdb.core.exchange.ExchangeNetwork;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.testing.ReadyMembership;
 
 /** Creates contexts whose floodfill table is fixed, for tests of one part of presence. */
 final class PresenceContexts {
@@ -16,7 +17,7 @@ final class PresenceContexts {
                 peer.host().getEnvironment(),
                 ExchangeNetwork.PARAMETERS,
                 peer.identity(),
-                new FixedMembership(table),
+                (ReadyMembership) () -> table,
                 peer.exchange().getDirectChannel());
     }
 }

@@ -10,7 +10,6 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
@@ -20,6 +19,7 @@ import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
+import net.redwater.netdb.core.testing.ReadyMembership;
 import net.redwater.netdb.core.testing.TestHost;
 import net.redwater.netdb.core.testing.VirtualScheduler;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -27,7 +27,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 
 /** An origin, its relays and one floodfill, with real tunnels and exchanges over an in-memory network. */
-final class TunnelTestNetwork implements MembershipView {
+final class TunnelTestNetwork implements ReadyMembership {
     static final NetworkParameters PARAMETERS = NetworkParameters.createDefault(7);
 
     final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
@@ -182,20 +182,7 @@ final class TunnelTestNetwork implements MembershipView {
     }
 
     @Override
-    public List<FloodfillTable> getWriteTables() {
-        return List.of(table);
-    }
-
-    @Override
-    public boolean isReady() {
-        return true;
-    }
-
-    @Override
     public boolean isIsolated() {
         return isolated;
     }
-
-    @Override
-    public void addListener(Runnable listener) {}
 }

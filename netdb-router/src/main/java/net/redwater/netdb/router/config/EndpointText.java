@@ -22,7 +22,7 @@ public final class EndpointText {
                     "expected an IP address and port such as \"192.0.2.1:7650\" or \"[2001:db8::1]:7650\", got \""
                             + text + "\"");
         }
-        return withPort(Endpoint.of(new InetSocketAddress(address, 0)), Integer.parseInt(matcher.group(2)));
+        return Endpoint.of(new InetSocketAddress(address, 0)).withPort(Integer.parseInt(matcher.group(2)));
     }
 
     /** Parses an address that other routers can send to, or throws {@link IllegalArgumentException}. */
@@ -34,9 +34,5 @@ public final class EndpointText {
                     "expected the address of one host and a port other than 0, got \"" + text + "\"");
         }
         return endpoint;
-    }
-
-    private static Endpoint withPort(Endpoint endpoint, int port) {
-        return new Endpoint(endpoint.addressHigh(), endpoint.addressLow(), port);
     }
 }

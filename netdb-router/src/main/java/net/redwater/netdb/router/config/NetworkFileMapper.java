@@ -59,8 +59,7 @@ final class NetworkFileMapper {
     private static EpochSchedule mapRotation(TomlSection root, NetworkParameters parameters) {
         long periodMillis =
                 getDurationMillis(root, "rotation_period", MIN_DURATION_MILLIS, EpochSchedule.DEFAULT.periodMillis());
-        long minPeriodMillis = Math.max(parameters.serviceLifetimeMillis(), parameters.routerLifetimeMillis())
-                + 2 * parameters.maxClockSkewMillis();
+        long minPeriodMillis = parameters.getMaxRetentionMillis();
         if (periodMillis < minPeriodMillis) {
             throw root.createError(
                     "rotation_period",

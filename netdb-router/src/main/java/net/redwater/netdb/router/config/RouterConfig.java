@@ -47,7 +47,7 @@ public record RouterConfig(
         boolean ipv4 = network.founders().stream()
                 .allMatch(founder -> founder.contact().endpoint().isIpv4());
         udpAdvertise.ifPresent(endpoint -> requireIpVersion("udp_advertise", endpoint, ipv4));
-        if (udpListen.toSocketAddress().getAddress().isAnyLocalAddress()) {
+        if (udpListen.isWildcard()) {
             return ipv4 ? Endpoint.ofIpv4(0, udpListen.port()) : new Endpoint(0, 0, udpListen.port());
         }
         requireIpVersion("udp_listen", udpListen, ipv4);

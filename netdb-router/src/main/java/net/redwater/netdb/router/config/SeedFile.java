@@ -8,8 +8,8 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.wire.Checksums;
 import net.redwater.netdb.router.toml.ConfigurationException;
 
 /**
@@ -65,8 +65,6 @@ enum SeedFile {
     }
 
     private static String formatPayload(byte[] seed) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(seed);
-        return HexFormat.of().formatHex(seed) + ":" + HexFormat.of().toHexDigits((int) checksum.getValue());
+        return HexFormat.of().formatHex(seed) + ":" + HexFormat.of().toHexDigits(Checksums.computeCrc32c(seed));
     }
 }

@@ -18,8 +18,6 @@ import net.redwater.netdb.core.wire.Endpoint;
  */
 public final class UdpSocket implements Transport, AutoCloseable {
     private static final int MAX_SEND_BATCH_SIZE = 64;
-    private static final int IPV4_HEADER_BYTES = 28;
-    private static final int IPV6_HEADER_BYTES = 48;
 
     private final DatagramChannel channel;
     private final Endpoint localEndpoint;
@@ -52,7 +50,7 @@ public final class UdpSocket implements Transport, AutoCloseable {
 
     /** Must be called on the loop. */
     public TrafficCounts getTraffic() {
-        int headerBytes = localEndpoint.isIpv4() ? IPV4_HEADER_BYTES : IPV6_HEADER_BYTES;
+        int headerBytes = localEndpoint.getWireBytes(0);
         return new TrafficCounts(
                 sentBytes + sentDatagrams * headerBytes,
                 sentDatagrams,

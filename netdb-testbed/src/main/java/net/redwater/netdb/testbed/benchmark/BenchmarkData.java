@@ -25,7 +25,7 @@ import net.redwater.netdb.router.storage.SqliteDatabase;
 /** The identities and records that the measured process and the load generator both derive. */
 final class BenchmarkData {
     static final NetworkParameters PARAMETERS = NetworkParameters.createDefault(1);
-    static final Endpoint ANY_LOOPBACK_PORT = Endpoint.ofIpv4(0x7f000001, 0);
+    static final Endpoint ANY_LOOPBACK_PORT = Endpoint.ofLoopback(0);
 
     private static final int RECORD_COUNT = 2000;
     private static final int RECORD_BYTES = 700;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts and kills one router's node, and connects it to its host through the link model and the recorder. */
 final class RouterMachine {
     /** One run of the router, from a start to a crash. */
-    record Instance(RouterProcess process, RouterNode node, DirectoryClient client) {}
+    record Instance(VirtualProcess process, RouterNode node, DirectoryClient client) {}
 
     private static final String CLIENT_IDENTITY_NAME = "load";
 
@@ -148,7 +148,7 @@ final class RouterMachine {
     private Instance startInstance(int diskIndex) {
         Plan plan = context.plan;
         int index = router.index();
-        RouterProcess process = new RouterProcess(host, router.clockOffsetMillis());
+        VirtualProcess process = new VirtualProcess(host, router.clockOffsetMillis());
         Storage storage = process.mountDisk(host.openDisk(diskIndex));
         Environment environment = new Environment(
                 process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics);

@@ -112,7 +112,7 @@ final class AnonymityMonitor {
     }
 
     void handleSent(Endpoint destination, byte[] datagram) {
-        DatagramType type = Datagrams.findType(datagram);
+        DatagramType type = DatagramType.find(datagram);
         if (type == DatagramType.QUERY && anonymousEphemeralKeys.isFoundIn(datagram)) {
             addLeak(Leak.Kind.DIRECT_QUERY, type + " to " + destination);
         }

@@ -31,7 +31,7 @@ record Increment(
     static Increment decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Increment increment = new Increment(
-                (int) reader.readU32(),
+                reader.readInt(),
                 reader.readBoolean(),
                 OperationLog.decode(readSection(reader)),
                 OperationLog.decode(readSection(reader)),

@@ -4,65 +4,21 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.crypto.SigningKeyPair;
-import org.jspecify.annotations.Nullable;
+import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 
 /** Passes every call to {@code delegate}, and every ephemeral key pair to {@code observer}. */
-record KeyObservingCryptoSuite(CryptoSuite delegate, Consumer<AgreementKeyPair> observer) implements CryptoSuite {
+final class KeyObservingCryptoSuite extends ForwardingCryptoSuite {
+    private final Consumer<AgreementKeyPair> observer;
+
+    KeyObservingCryptoSuite(CryptoSuite delegate, Consumer<AgreementKeyPair> observer) {
+        super(delegate);
+        this.observer = observer;
+    }
+
     @Override
     public AgreementKeyPair generateAgreementKeyPair(RandomGenerator random) {
-        AgreementKeyPair keyPair = delegate.generateAgreementKeyPair(random);
+        AgreementKeyPair keyPair = super.generateAgreementKeyPair(random);
         observer.accept(keyPair);
         return keyPair;
-    }
-
-    @Override
-    public byte[] hash(byte[]... parts) {
-        return delegate.hash(parts);
-    }
-
-    @Override
-    public byte[] hmac(byte[] key, byte[]... parts) {
-        return delegate.hmac(key, parts);
-    }
-
-    @Override
-    public SigningKeyPair deriveSigningKeyPair(byte[] seed) {
-        return delegate.deriveSigningKeyPair(seed);
-    }
-
-    @Override
-    public byte[] sign(SigningKeyPair keyPair, byte[] message) {
-        return delegate.sign(keyPair, message);
-    }
-
-    @Override
-    public boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
-        return delegate.verify(publicKey, message, signature);
-    }
-
-    @Override
-    public AgreementKeyPair deriveAgreementKeyPair(byte[] privateKey) {
-        return delegate.deriveAgreementKeyPair(privateKey);
-    }
-
-    @Override
-    public byte @Nullable [] agree(AgreementKeyPair keyPair, byte[] peerPublicKey) {
-        return delegate.agree(keyPair, peerPublicKey);
-    }
-
-    @Override
-    public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
-        return delegate.seal(key, nonce, associatedData, plaintext);
-    }
-
-    @Override
-    public byte @Nullable [] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext) {
-        return delegate.open(key, nonce, associatedData, ciphertext);
-    }
-
-    @Override
-    public void applyKeystream(byte[] key, long nonce, byte[] data, int offset, int length) {
-        delegate.applyKeystream(key, nonce, data, offset, length);
     }
 }

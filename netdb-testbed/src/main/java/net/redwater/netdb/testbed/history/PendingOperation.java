@@ -1,7 +1,7 @@
 package net.redwater.netdb.testbed.history;
 
-import java.util.zip.CRC32C;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.wire.Checksums;
 
 /** An operation that has started and has no result yet. */
 final class PendingOperation {
@@ -39,9 +39,7 @@ final class PendingOperation {
     }
 
     void setBody(byte[] plaintext) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(plaintext);
-        bodyChecksum = (int) checksum.getValue();
+        bodyChecksum = Checksums.computeCrc32c(plaintext);
     }
 
     boolean isOverdue(long nowMicros) {

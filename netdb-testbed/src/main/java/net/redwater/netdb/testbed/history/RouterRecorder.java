@@ -55,14 +55,9 @@ public final class RouterRecorder {
             anonymityMonitor.handleSent(destination, datagram);
             environment.transport().send(destination, datagram);
         };
-        return new Environment(
-                environment.clock(),
-                environment.scheduler(),
-                environment.random(),
-                anonymityMonitor.observe(environment.crypto()),
-                transport,
-                environment.storage(),
-                environment.metrics());
+        return environment
+                .withCrypto(anonymityMonitor.observe(environment.crypto()))
+                .withTransport(transport);
     }
 
     /** Returns the interceptors to give the router: the same, inside those that observe its requests. */

@@ -1,7 +1,7 @@
 package net.redwater.netdb.testbed.history;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
@@ -13,14 +13,12 @@ import net.redwater.netdb.core.wire.RequestType;
  * target counts both directions of an exchange, and recognizes the later datagrams by their query ID.
  */
 final class TrafficMonitor {
-    private static final int IPV4_UDP_HEADER_BYTES = 28;
-    private static final int IPV6_UDP_HEADER_BYTES = 48;
     private static final int MAX_TRACKED_QUERIES = 512;
 
     private final TrafficLog log;
 
     /** Recent queries other than lookups. Lookups are the most frequent by far, so they are the default. */
-    private final Map<Integer, RequestType> typesByQueryId = new LinkedHashMap<>();
+    private final Map<Integer, RequestType> typesByQueryId = new BoundedMap<>(MAX_TRACKED_QUERIES);
 
     private int lastQueryId;
     private int lastQueryBytes;
@@ -30,8 +28,8 @@ final class TrafficMonitor {
     }
 
     void handleSent(Endpoint destination, byte[] datagram) {
-        int wireBytes = getWireBytes(destination, datagram);
-        DatagramType type = Datagrams.findType(datagram);
+        int wireBytes = destination.getWireBytes(datagram.length);
+        DatagramType type = DatagramType.find(datagram);
         log.updateTime();
         log.add(TrafficCounter.DATAGRAMS, 1);
         log.add(TrafficCounter.TOTAL_BYTES, wireBytes);
@@ -45,13 +43,13 @@ final class TrafficMonitor {
     }
 
     void handleReceived(Endpoint source, byte[] datagram) {
-        DatagramType type = Datagrams.findType(datagram);
+        DatagramType type = DatagramType.find(datagram);
         if (type == DatagramType.QUERY) {
             lastQueryId = Datagrams.getQueryId(datagram);
-            lastQueryBytes = getWireBytes(source, datagram);
+            lastQueryBytes = source.getWireBytes(datagram.length);
         } else if (type == DatagramType.PULL || type == DatagramType.UPLOAD) {
             log.updateTime();
-            addExchangeBytes(Datagrams.getQueryId(datagram), getWireBytes(source, datagram));
+            addExchangeBytes(Datagrams.getQueryId(datagram), source.getWireBytes(datagram.length));
         }
     }
 
@@ -59,9 +57,6 @@ final class TrafficMonitor {
     void handleRequest(RequestType type) {
         if (type != RequestType.LOOKUP) {
             typesByQueryId.put(lastQueryId, type);
-            if (typesByQueryId.size() > MAX_TRACKED_QUERIES) {
-                typesByQueryId.remove(typesByQueryId.keySet().iterator().next());
-            }
         }
         log.updateTime();
         addExchangeBytes(lastQueryId, lastQueryBytes);
@@ -75,9 +70,5 @@ final class TrafficMonitor {
             case RECONCILE, FETCH -> log.add(TrafficCounter.RECONCILIATION_BYTES, wireBytes);
             default -> {}
         }
-    }
-
-    private static int getWireBytes(Endpoint peer, byte[] datagram) {
-        return datagram.length + (peer.isIpv4() ? IPV4_UDP_HEADER_BYTES : IPV6_UDP_HEADER_BYTES);
     }
 }

@@ -1,12 +1,14 @@
 package net.redwater.netdb.testbed.hostile;
 
-import java.util.LinkedHashSet;
+import java.util.Collections;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.tunnel.link.LinkId;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -20,17 +22,10 @@ final class HostileRelay implements Transport {
     private static final int MAX_REPLAY_DELAY_MILLIS = 5000;
     private static final int MAX_LINK_COUNT = 65_536;
 
-    /** Every tunnel datagram has the link number after its type byte. */
-    private record LinkId(Endpoint peer, long linkNumber) {
-        static LinkId fromDatagram(Endpoint peer, byte[] datagram) {
-            return new LinkId(peer, new ByteReader(datagram).skip(1).readU32());
-        }
-    }
-
     private final Environment environment;
     private final RandomGenerator random;
     private final Supplier<@Nullable MisbehaviorMode> modeSelector;
-    private final Set<LinkId> inboundLinks = new LinkedHashSet<>();
+    private final Set<LinkId> inboundLinks = Collections.newSetFromMap(new BoundedMap<>(MAX_LINK_COUNT));
     private boolean tampering;
 
     /** {@code modeSelector} returns the concrete mode for one datagram, or null while the relay is honest. */
@@ -41,22 +36,14 @@ final class HostileRelay implements Transport {
     }
 
     Environment createNodeEnvironment() {
-        return new Environment(
-                environment.clock(),
-                environment.scheduler(),
-                environment.random(),
-                new TamperingCryptoSuite(environment.crypto(), random, () -> tampering),
-                this,
-                environment.storage(),
-                environment.metrics());
+        return environment
+                .withCrypto(new TamperingCryptoSuite(environment.crypto(), random, () -> tampering))
+                .withTransport(this);
     }
 
     void filterDatagram(Endpoint source, byte[] datagram, BiConsumer<Endpoint, byte[]> receiver) {
         if (readTypeCode(datagram) == DatagramType.BUILD_REQUEST.getCode()) {
-            inboundLinks.add(LinkId.fromDatagram(source, datagram));
-            if (inboundLinks.size() > MAX_LINK_COUNT) {
-                inboundLinks.remove(inboundLinks.iterator().next());
-            }
+            inboundLinks.add(LinkId.read(source, new ByteReader(datagram)));
         }
         MisbehaviorMode mode = selectMode(source, datagram);
         if (mode == MisbehaviorMode.DROP || (mode == MisbehaviorMode.BUSY && random.nextBoolean())) {
@@ -98,7 +85,7 @@ final class HostileRelay implements Transport {
 
     private @Nullable MisbehaviorMode selectMode(Endpoint peer, byte[] datagram) {
         boolean relayed = readTypeCode(datagram) >= DatagramType.BUILD_REQUEST.getCode()
-                && inboundLinks.contains(LinkId.fromDatagram(peer, datagram));
+                && inboundLinks.contains(LinkId.read(peer, new ByteReader(datagram)));
         return relayed ? modeSelector.get() : null;
     }
 }

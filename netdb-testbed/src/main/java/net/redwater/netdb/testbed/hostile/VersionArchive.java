@@ -1,12 +1,12 @@
 package net.redwater.netdb.testbed.hostile;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
@@ -23,7 +23,8 @@ final class VersionArchive {
 
     private final Environment environment;
     private final NetworkParameters parameters;
-    private final Map<RoutingKey, NavigableMap<VersionStamp, SignedRecord>> versionsByKey = new LinkedHashMap<>();
+    private final Map<RoutingKey, NavigableMap<VersionStamp, SignedRecord>> versionsByKey =
+            new BoundedMap<>(MAX_KEY_COUNT);
 
     VersionArchive(Environment environment, NetworkParameters parameters) {
         this.environment = environment;
@@ -74,9 +75,6 @@ final class VersionArchive {
         versions.values().removeIf(this::isPastRetention);
         if (versions.size() < MAX_VERSIONS_PER_KEY) {
             versions.putIfAbsent(record.getStamp(), record);
-        }
-        if (versionsByKey.size() > MAX_KEY_COUNT) {
-            versionsByKey.remove(versionsByKey.keySet().iterator().next());
         }
     }
 

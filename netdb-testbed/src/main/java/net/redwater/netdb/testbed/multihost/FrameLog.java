@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
+import net.redwater.netdb.core.wire.Checksums;
 
 /**
  * An append-only file that survives a power loss. A frame is its payload's length and CRC-32C, 4 bytes each, and then
@@ -42,7 +42,7 @@ final class FrameLog implements AutoCloseable {
             }
             byte[] payload = new byte[length];
             content.get(payload);
-            if (checksum != computeChecksum(payload)) {
+            if (checksum != Checksums.computeCrc32c(payload)) {
                 break;
             }
             payloads.add(payload);
@@ -55,7 +55,7 @@ final class FrameLog implements AutoCloseable {
         for (byte[] payload : payloads) {
             ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
             frame.putInt(payload.length)
-                    .putInt(computeChecksum(payload))
+                    .putInt(Checksums.computeCrc32c(payload))
                     .put(payload)
                     .flip();
             while (frame.hasRemaining()) {
@@ -68,11 +68,5 @@ final class FrameLog implements AutoCloseable {
     @Override
     public void close() throws IOException {
         channel.close();
-    }
-
-    private static int computeChecksum(byte[] payload) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(payload);
-        return (int) checksum.getValue();
     }
 }

@@ -56,8 +56,7 @@ public record HostsFile(List<Endpoint> firstEndpoints, int localIndex) implement
     @Override
     public Endpoint getEndpoint(int routerIndex) {
         Endpoint first = firstEndpoints.get(getHostIndex(routerIndex, firstEndpoints.size()));
-        return new Endpoint(
-                first.addressHigh(), first.addressLow(), first.port() + routerIndex / firstEndpoints.size());
+        return first.withPort(first.port() + routerIndex / firstEndpoints.size());
     }
 
     @Override

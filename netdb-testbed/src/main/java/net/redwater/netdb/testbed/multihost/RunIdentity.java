@@ -7,7 +7,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 record RunIdentity(long scenarioFingerprint, long startTimeMillis, int hostIndex, int hostCount) {
     static RunIdentity decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        return new RunIdentity(reader.readLong(), reader.readLong(), (int) reader.readU32(), (int) reader.readU32());
+        return new RunIdentity(reader.readLong(), reader.readLong(), reader.readInt(), reader.readInt());
     }
 
     byte[] encode() {

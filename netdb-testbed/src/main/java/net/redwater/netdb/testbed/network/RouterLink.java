@@ -1,15 +1,13 @@
 package net.redwater.netdb.testbed.network;
 
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** One router's connection to the network. It outlives restarts and is used on that router's thread only. */
 public final class RouterLink {
     /** The result of {@link #transmit} for a datagram that never arrives. */
     public static final long DROPPED = -1;
-
-    /** The IPv4 and UDP headers, which count against the uplink cap. */
-    private static final int HEADER_BYTES = 28;
 
     private final LinkModel model;
     private final int routerIndex;
@@ -32,7 +30,8 @@ public final class RouterLink {
 
     /** Accounts for an outgoing datagram and returns the microseconds until it arrives, or {@link #DROPPED}. */
     public long transmit(int destinationIndex, int payloadBytes, long nowMicros) {
-        long queueMicros = uplinkQueue == null ? 0 : uplinkQueue.enqueue(payloadBytes + HEADER_BYTES, nowMicros);
+        long queueMicros =
+                uplinkQueue == null ? 0 : uplinkQueue.enqueue(payloadBytes + Endpoint.IPV4_HEADER_BYTES, nowMicros);
         if (queueMicros == DROPPED) {
             return DROPPED;
         }

@@ -28,17 +28,17 @@ final class EventResolver {
     private final Scenario scenario;
     private final Population population;
     private final Identities identities;
-    private final Placement placement;
+    private final KeySpaceLocator locator;
     private final List<Group> partitions = new ArrayList<>();
     private final List<Group> retirements = new ArrayList<>();
     private final Queue<Step> steps =
             new PriorityQueue<>(Comparator.comparingLong(Step::millis).thenComparingInt(Step::eventIndex));
 
-    EventResolver(Scenario scenario, Population population, Identities identities, Placement placement) {
+    EventResolver(Scenario scenario, Population population, Identities identities, KeySpaceLocator locator) {
         this.scenario = scenario;
         this.population = population;
         this.identities = identities;
-        this.placement = placement;
+        this.locator = locator;
     }
 
     /** Adds the routers and faults of all events to the population. */
@@ -112,7 +112,7 @@ final class EventResolver {
     private void resolveSybil(int eventIndex, ScenarioEvent.Sybil event) {
         Interval interval = event.interval();
         Origin origin = event.aged() ? Origin.AGED_SYBIL : Origin.FRESH_SYBIL;
-        for (long nonce : placement.findSybilNonces(eventIndex, event, population.findMembers(Role.FLOODFILL))) {
+        for (long nonce : locator.findSybilNonces(eventIndex, event, population.findMembers(Role.FLOODFILL))) {
             int routerIndex = population.addRouter(
                     PlannedRouter.Type.FLOODFILL, origin, interval.fromMillis(), event.minAgeMillis());
             identities.addSybil(routerIndex, nonce);
@@ -182,7 +182,7 @@ final class EventResolver {
         }
         // Random faults go to healthy routers first, so that the shares of simultaneous events add up.
         Stream<PlannedRouter> ordered = selection.closestToRank() > 0
-                ? placement.sortByDistance(members, selection.closestToRank(), millis).stream()
+                ? locator.sortByDistance(members, selection.closestToRank(), millis).stream()
                         .sorted(Comparator.comparing(router -> isCandidate(router, millis)))
                 : RandomStream.drawSample(members, members.size(), random).stream()
                         .sorted(Comparator.comparing(router -> population.hasFault(

@@ -75,7 +75,10 @@ public final class Plan {
         network = defineNetwork(scenario, measuredStartMillis, floodfills);
 
         EventResolver resolver = new EventResolver(
-                scenario, population, identities, new Placement(identities, network, measuredStartMillis, sybilNonces));
+                scenario,
+                population,
+                identities,
+                new KeySpaceLocator(identities, network, measuredStartMillis, sybilNonces));
         resolver.resolveEvents();
         allocateEndpoints(endpointAllocator);
         partitions = resolver.getPartitions();

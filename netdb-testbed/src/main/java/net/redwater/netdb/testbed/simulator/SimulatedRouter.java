@@ -22,7 +22,7 @@ import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.RouterHost;
-import net.redwater.netdb.testbed.driver.RouterProcess;
+import net.redwater.netdb.testbed.driver.VirtualProcess;
 import net.redwater.netdb.testbed.hostile.Misbehavior;
 import net.redwater.netdb.testbed.network.RouterLink;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedRouter {
     /** The state from one start to the next crash. */
     private record Instance(
-            RouterProcess process, RouterNode node, DirectoryClient client, Map<RecordKey, Publisher> publishers) {}
+            VirtualProcess process, RouterNode node, DirectoryClient client, Map<RecordKey, Publisher> publishers) {}
 
     private final SimulatedNetwork network;
     private final int index;
@@ -113,7 +113,7 @@ public final class SimulatedRouter {
     /** Like {@link #start()}, with {@code definition} as the network file of this router. */
     public void start(NetworkDefinition definition) {
         crash();
-        RouterProcess process = new RouterProcess(host, clockOffsetMillis);
+        VirtualProcess process = new VirtualProcess(host, clockOffsetMillis);
         Storage storage = process.mountDisk(host.openDisk(diskIndex));
         Environment environment = network.customizer.customizeEnvironment(
                 index,

@@ -129,14 +129,7 @@ enum Defect implements NodeCustomizer {
     }
 
     private static Environment replaceStorage(Environment environment, Storage storage) {
-        return new Environment(
-                environment.clock(),
-                environment.scheduler(),
-                environment.random(),
-                environment.crypto(),
-                environment.transport(),
-                storage,
-                environment.metrics());
+        return environment.withStorage(storage);
     }
 
     private static class ForwardingStorage implements Storage {

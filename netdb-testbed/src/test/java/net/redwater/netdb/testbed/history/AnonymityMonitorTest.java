@@ -26,7 +26,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
 class AnonymityMonitorTest {
-    private static final Endpoint PEER = Endpoint.ofIpv4(0x7f000001, 9000);
+    private static final Endpoint PEER = Endpoint.ofLoopback(9000);
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final AnonymityMonitor monitor = new AnonymityMonitor(() -> 0);

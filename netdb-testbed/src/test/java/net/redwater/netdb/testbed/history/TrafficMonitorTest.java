@@ -11,7 +11,7 @@ import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 
 class TrafficMonitorTest {
-    private static final Endpoint PEER = Endpoint.ofIpv4(0x7f000001, 9000);
+    private static final Endpoint PEER = Endpoint.ofLoopback(9000);
 
     @Test
     void attributesBothDirectionsOfAnExchangeToItsRequestType() {

@@ -29,7 +29,7 @@ class DiskFaultTest {
 
     @Test
     void fullRecordStoresGiveBusyToNewKeysAndSaveUpdates() {
-        Results publishes = measurePublishes(() -> {
+        OperationResults publishes = measurePublishes(() -> {
             fixture.floodfills.forEach(router -> LimitedNetwork.restartRouter(
                     router, 128_000, router.getNode().getStoredRecords().size()));
             fixture.network.advanceTime(10_000);
@@ -41,12 +41,12 @@ class DiskFaultTest {
     }
 
     /** Returns the results of publishing new services after {@code fault}, and checks that lookups are unaffected. */
-    private Results measurePublishes(Runnable fault) {
-        Results normalLookups = new Results();
-        Results normalPublishes = runMixedLoad(normalLookups);
+    private OperationResults measurePublishes(Runnable fault) {
+        OperationResults normalLookups = new OperationResults();
+        OperationResults normalPublishes = runMixedLoad(normalLookups);
         fault.run();
-        Results lookups = new Results();
-        Results publishes = runMixedLoad(lookups);
+        OperationResults lookups = new OperationResults();
+        OperationResults publishes = runMixedLoad(lookups);
         System.out.printf(
                 "publishes %s, then %s; lookups %s, then %s%n", normalPublishes, publishes, normalLookups, lookups);
 
@@ -55,8 +55,8 @@ class DiskFaultTest {
         return publishes;
     }
 
-    private Results runMixedLoad(Results lookups) {
-        Results publishes = new Results();
+    private OperationResults runMixedLoad(OperationResults lookups) {
+        OperationResults publishes = new OperationResults();
         Load newServices = new Load(
                 10,
                 () -> fixture.drawRelay()

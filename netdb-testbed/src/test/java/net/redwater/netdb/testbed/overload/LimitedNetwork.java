@@ -133,7 +133,7 @@ final class LimitedNetwork implements NodeCustomizer {
     }
 
     /** Returns lookups from random routers, whose results go to {@code results}. */
-    Load createLookups(double perSecond, Supplier<ServiceIdentity> targets, Results results) {
+    Load createLookups(double perSecond, Supplier<ServiceIdentity> targets, OperationResults results) {
         return new Load(
                 perSecond,
                 () -> drawRelay().getClient().lookup(targets.get().address(), results.startOperation(network)));

@@ -29,11 +29,11 @@ class LookupOverloadTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 10})
     void surgeKeepsThroughputAndTheLimitAndEndsWithBusy(int loadFactor) {
-        Results before = measureLightLoad();
-        double peakAnswersPerSecond = measureAnswersPerSecond(1.1, new Results());
-        Results surge = new Results();
+        OperationResults before = measureLightLoad();
+        double peakAnswersPerSecond = measureAnswersPerSecond(1.1, new OperationResults());
+        OperationResults surge = new OperationResults();
         double answersPerSecond = measureAnswersPerSecond(loadFactor, surge);
-        Results after = measureLightLoad();
+        OperationResults after = measureLightLoad();
         System.out.printf("before: %s; from 3 s after %dx: %s%n", before, loadFactor, after);
 
         assertThat(answersPerSecond).isGreaterThan(0.9 * peakAnswersPerSecond);
@@ -45,7 +45,7 @@ class LookupOverloadTest {
     @Test
     void hotKeyDoesNotDisplaceOtherKeys() {
         assertLightLoadIsUnaffectedBy(
-                fixture.createLookups(3 * CAPACITY_PER_SECOND, () -> services.get(0), new Results()));
+                fixture.createLookups(3 * CAPACITY_PER_SECOND, () -> services.get(0), new OperationResults()));
     }
 
     @Test
@@ -85,8 +85,8 @@ class LookupOverloadTest {
     }
 
     private void assertLightLoadIsUnaffectedBy(Load heavyLoad) {
-        Results before = measureLightLoad();
-        Results during = new Results();
+        OperationResults before = measureLightLoad();
+        OperationResults during = new OperationResults();
         fixture.runLoads(10_000, heavyLoad, createLightLoad(during));
         fixture.network.advanceTime(10_000);
         System.out.printf("light load alone: %s; beside the heavy load: %s%n", before, during);
@@ -100,18 +100,18 @@ class LookupOverloadTest {
         return services.get(fixture.random.nextInt(1, services.size()));
     }
 
-    private Load createLightLoad(Results results) {
+    private Load createLightLoad(OperationResults results) {
         return fixture.createLookups(CAPACITY_PER_SECOND / 5, this::drawService, results);
     }
 
-    private Results measureLightLoad() {
-        Results results = new Results();
+    private OperationResults measureLightLoad() {
+        OperationResults results = new OperationResults();
         fixture.runLoads(5000, createLightLoad(results));
         fixture.network.advanceTime(10_000);
         return results;
     }
 
-    private double measureAnswersPerSecond(double loadFactor, Results results) {
+    private double measureAnswersPerSecond(double loadFactor, OperationResults results) {
         Load load = fixture.createLookups(loadFactor * CAPACITY_PER_SECOND, this::drawService, results);
         fixture.runLoads(4000, load);
         fixture.resetMeters();

@@ -31,8 +31,8 @@ class StoreOverloadTest {
         ServiceIdentity victim = fixture.publishService();
         fixture.network.advanceTime(540_000);
         StoreFlood flood = new StoreFlood(fixture, Integer.getInteger("netdb.test.hashes_per_milli", 200));
-        Results lookups = new Results();
-        Results publishes = new Results();
+        OperationResults lookups = new OperationResults();
+        OperationResults publishes = new OperationResults();
         // The limit allows a store of 1 KB per 1,100 bytes, so this is 10 times the capacity.
         Load attack = new Load(LimitedNetwork.BYTES_PER_SECOND / 110.0, flood::sendStore);
         Load victimLookups = fixture.createLookups(10, () -> victim, lookups);

@@ -10,8 +10,9 @@ public record LinkId(Endpoint peer, int number) implements Comparable<LinkId> {
     /** The datagram type and the link number, which start every datagram of a link. */
     static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
-    static LinkId read(Endpoint source, ByteReader reader) {
-        return new LinkId(source, (int) reader.skip(1).readU32());
+    /** Reads the start of a datagram that was exchanged with {@code peer}. */
+    public static LinkId read(Endpoint peer, ByteReader reader) {
+        return new LinkId(peer, reader.skip(1).readInt());
     }
 
     /** Keeps hash table lookups logarithmic, although peers choose IDs and can make their hash codes collide. */
@@ -21,6 +22,6 @@ public record LinkId(Endpoint peer, int number) implements Comparable<LinkId> {
     }
 
     ByteWriter startDatagram(DatagramType type, int capacity) {
-        return new ByteWriter(capacity).writeU8(type.getCode()).writeU32(Integer.toUnsignedLong(number));
+        return type.createWriter(capacity).writeInt(number);
     }
 }

@@ -73,7 +73,7 @@ public final class BuildInitiator {
                 nextHop);
         NoiseNkInitiator handshake = new NoiseNkInitiator(
                 crypto,
-                BuildLayer.createPrologue(parameters),
+                parameters.createNoisePrologue(),
                 relay.encryptionKey(),
                 crypto.generateAgreementKeyPair(environment.random()));
         byte[] record = handshake.writeRequest(instruction.encode());

@@ -2,7 +2,6 @@ package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.Arrays;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
@@ -20,11 +19,6 @@ enum BuildLayer {
     BuildLayer(int nonce, int payloadBytes) {
         this.nonce = nonce;
         recordBytes = CryptoSuite.KEY_BYTES + payloadBytes + CryptoSuite.TAG_BYTES;
-    }
-
-    /** Returns the Noise prologue, which binds a build to one network. */
-    static byte[] createPrologue(NetworkParameters parameters) {
-        return new ByteWriter(Long.BYTES).writeLong(parameters.networkId()).toByteArray();
     }
 
     /** Returns the first record, or throws {@link MalformedMessageException} if {@code records} has the wrong size. */

@@ -20,7 +20,7 @@ public final class BuildResponder {
             Environment environment, NetworkParameters parameters, AgreementKeyPair staticKeys, byte[] requestRecords) {
         this.environment = environment;
         this.requestRecords = requestRecords;
-        handshake = new NoiseNkResponder(environment.crypto(), BuildLayer.createPrologue(parameters), staticKeys);
+        handshake = new NoiseNkResponder(environment.crypto(), parameters.createNoisePrologue(), staticKeys);
         byte[] payload = handshake.readRequest(BuildLayer.REQUEST.getFirstRecord(requestRecords));
         if (payload == null) {
             throw new MalformedMessageException("the first build record is not encrypted to this router");

@@ -1,8 +1,8 @@
 package net.redwater.netdb.core.tunnel.onion;
 
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ public final class Reassembler {
     static final int MAX_INCOMPLETE_MESSAGES = 256;
 
     private final int maxFragmentCount;
-    private final Map<Long, byte[][]> incompleteMessages = new LinkedHashMap<>();
+    private final Map<Long, byte[][]> incompleteMessages = new BoundedMap<>(MAX_INCOMPLETE_MESSAGES);
 
     public Reassembler(int maxMessageBytes) {
         maxFragmentCount = Frame.countFragments(maxMessageBytes);
@@ -34,9 +34,6 @@ public final class Reassembler {
         }
         long key = (tunnelNumber << Short.SIZE) | frame.messageId();
         byte[][] fragments = incompleteMessages.computeIfAbsent(key, unused -> new byte[frame.fragmentCount()][]);
-        if (incompleteMessages.size() > MAX_INCOMPLETE_MESSAGES) {
-            incompleteMessages.remove(incompleteMessages.keySet().iterator().next());
-        }
         if (fragments.length != frame.fragmentCount()) {
             throw new MalformedMessageException(
                     "fragment count is " + frame.fragmentCount() + ", expected " + fragments.length);

@@ -11,7 +11,7 @@ import net.redwater.netdb.core.client.OperationResult.Status;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 
 /** The statuses and latencies of a group of operations. */
-final class Results {
+final class OperationResults {
     final Map<Status, Integer> counts = new EnumMap<>(Status.class);
     private final List<Long> latenciesMillis = new ArrayList<>();
 
@@ -25,10 +25,6 @@ final class Results {
 
     int getCount(Status status) {
         return counts.getOrDefault(status, 0);
-    }
-
-    double getFraction(Status status) {
-        return (double) getCount(status) / latenciesMillis.size();
     }
 
     long getLatencyMillis(double quantile) {

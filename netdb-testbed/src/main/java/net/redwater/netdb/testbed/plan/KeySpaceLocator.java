@@ -11,7 +11,7 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 
 /** Locates routers and services in the key space, for the events that aim at a service. */
-final class Placement {
+final class KeySpaceLocator {
     /** Gives each event a range of nonces of its own. */
     private static final int NONCE_BITS_PER_EVENT = 40;
 
@@ -20,7 +20,7 @@ final class Placement {
     private final long measuredStartMillis;
     private final Queue<Long> precomputedNonces;
 
-    Placement(
+    KeySpaceLocator(
             Identities identities, NetworkDefinition network, long measuredStartMillis, List<Long> precomputedNonces) {
         this.identities = identities;
         this.network = network;

@@ -12,7 +12,7 @@ import net.redwater.netdb.testbed.scenario.Interval;
 import org.jspecify.annotations.Nullable;
 
 /** What an operating system does for a router from one start to its crash: clocks, timers, suspension and the kill. */
-public final class RouterProcess implements Clock, Scheduler {
+public final class VirtualProcess implements Clock, Scheduler {
     /** About what a default Linux socket buffer holds while its process is stopped. */
     private static final int MAX_BUFFERED_DATAGRAM_COUNT = 128;
 
@@ -22,7 +22,7 @@ public final class RouterProcess implements Clock, Scheduler {
     private int bufferedDatagramCount;
     private boolean killed;
 
-    public RouterProcess(RouterHost host, long clockOffsetMillis) {
+    public VirtualProcess(RouterHost host, long clockOffsetMillis) {
         this.host = host;
         this.clockOffsetMillis = clockOffsetMillis;
     }

@@ -6,8 +6,8 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.RecordHeader;
 
 /** Converts the core's results to the API's. */
-final class Results {
-    private Results() {}
+final class ResultMapper {
+    private ResultMapper() {}
 
     static LookupResult toLookupResult(OperationResult result) {
         if (result instanceof OperationResult.Found found) {

@@ -1,0 +1,27 @@
+package net.redwater.netdb.core.testing;
+
+import java.util.List;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.routing.FloodfillTable;
+
+/** The view of a router that is ready and connected, and has only its current table. */
+@FunctionalInterface
+public interface ReadyMembership extends MembershipView {
+    @Override
+    default List<FloodfillTable> getWriteTables() {
+        return List.of(getTable());
+    }
+
+    @Override
+    default boolean isReady() {
+        return true;
+    }
+
+    @Override
+    default boolean isIsolated() {
+        return false;
+    }
+
+    @Override
+    default void addListener(Runnable listener) {}
+}
