@@ -21,8 +21,8 @@ final class AttemptScheduler {
     private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 24;
 
-    /** The delays grow, and add up to about 3.4 s. */
-    private static final int MAX_DEFERRAL_COUNT = 16;
+    /** The delays grow, and add up to about 7.3 s. */
+    private static final int MAX_DEFERRAL_COUNT = 40;
 
     /** Moving to each other tunnel of a pool costs no retry budget. */
     private static final int FREE_RELAY_REFUSAL_COUNT = 3;
@@ -151,7 +151,9 @@ final class AttemptScheduler {
         if (++deferralCount > MAX_DEFERRAL_COUNT && sentAttempts.isEmpty()) {
             operation.finish(new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS));
         } else {
-            scheduleAttempt(context.environment().random().nextLong(deferralCount * Scheduler.MAX_LAG_MILLIS));
+            scheduleAttempt(context.environment()
+                    .random()
+                    .nextLong(Math.min(deferralCount * Scheduler.MAX_LAG_MILLIS, RETRY_DELAY_MILLIS)));
         }
     }
 
