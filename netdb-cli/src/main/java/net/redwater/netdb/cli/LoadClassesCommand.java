@@ -5,6 +5,13 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import net.redwater.netdb.cli.common.ExitCodes;
+import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.cli.common.ShutdownScope;
+import net.redwater.netdb.cli.common.TemporaryDirectory;
+import net.redwater.netdb.cli.devnet.DevnetLayout;
+import net.redwater.netdb.cli.router.NetworkOptions;
+import net.redwater.netdb.cli.router.RouterCommand;
 import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import picocli.CommandLine.Command;
@@ -23,7 +30,7 @@ final class LoadClassesCommand implements Callable<Integer> {
         try (ShutdownScope scope = new ShutdownScope()) {
             Path directory = scope.openResource(TemporaryDirectory::create).path();
             DevnetLayout layout =
-                    new DevnetLayout(directory, DevnetLayout.MIN_ROUTER_COUNT, DevnetLayout.MIN_ROUTER_COUNT);
+                    new DevnetLayout(directory, NetworkOptions.MIN_ROUTER_COUNT, NetworkOptions.MIN_ROUTER_COUNT);
             layout.prepareFiles(new NetworkOptions());
             for (Path dataDirectory : layout.getDataDirectories()) {
                 RouterCommand.startRouter(scope, dataDirectory);

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import net.redwater.netdb.cli.RunningDevnet.Member;
+import net.redwater.netdb.cli.api.ServiceRecordOptions;
+import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.ServiceRecord;
 import org.junit.jupiter.api.AfterAll;

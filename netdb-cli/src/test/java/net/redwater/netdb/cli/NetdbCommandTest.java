@@ -14,6 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.cli.api.ResultPrinter;
+import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.router.config.ContactText;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import org.junit.jupiter.api.Test;
@@ -180,7 +182,7 @@ final class NetdbCommandTest {
         ObjectNode record = JsonNodeFactory.instance.objectNode();
         record.putObject("options").put("note", "a\u001b[2J\nb");
 
-        assertThat(Results.formatRecord(record)).isEqualTo("\n  option note=a\\u001b[2J\\u000ab");
+        assertThat(ResultPrinter.formatRecord(record)).isEqualTo("\n  option note=a\\u001b[2J\\u000ab");
     }
 
     @Test

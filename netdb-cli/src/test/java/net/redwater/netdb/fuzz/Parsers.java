@@ -75,7 +75,7 @@ final class Parsers {
             findValueParser("router.config.ContactText#parse", ValidTexts.CONTACT),
             findValueParser("router.http.PublishRequest#parse", ValidTexts.PUBLISH_REQUEST),
             findValueParser("testbed.multihost.HostsFile#parseHostAndPort", "localhost:10000"),
-            findValueParser("cli.ServiceRecordOptions#parseEntryPoint", ValidTexts.ROUTER_KEY + ":7"),
+            findValueParser("cli.api.ServiceRecordOptions#parseEntryPoint", ValidTexts.ROUTER_KEY + ":7"),
             findFileParser("router.config.ServiceKeyFile#parse", ValidTexts.SERVICE_KEY),
             findFileParser("router.config.RouterConfigFile#mapConfig", ValidTexts.ROUTER_CONFIG),
             findFileParser("router.config.NetworkFileMapper#mapDefinition", ValidTexts.NETWORK),

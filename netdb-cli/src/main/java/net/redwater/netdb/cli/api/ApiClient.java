@@ -1,0 +1,163 @@
+package net.redwater.netdb.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import net.redwater.netdb.cli.common.UnavailableException;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.ServiceAddress;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.config.DataDirectory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the HTTP API of the router that runs from a data directory. A rejected request throws {@link
+ * IllegalArgumentException}, and a router that does not answer {@link UnavailableException}.
+ *
+ * <p>It uses {@link HttpURLConnection} because {@code java.net.http} initializes TLS even for plain requests, which
+ * every command would pay for at start-up.
+ */
+public final class ApiClient {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    /** The router ends every operation within 10 s, so this expires only if its process is frozen. */
+    private static final int TIMEOUT_MILLIS = 15_000;
+
+    private static final int NO_TIMEOUT = 0;
+
+    private final Path dataDirectory;
+    private final String baseUrl;
+    private final String token;
+
+    public ApiClient(Path dataDirectory) throws IOException {
+        DataDirectory directory = new DataDirectory(dataDirectory);
+        Endpoint endpoint = directory.readConfig().apiListen();
+        if (endpoint.port() == 0) {
+            throw new IllegalArgumentException(directory.getConfigFile()
+                    + ": api_listen has port 0, but commands need a fixed port to find the router");
+        }
+        this.dataDirectory = dataDirectory;
+        this.baseUrl = formatUrl(endpoint);
+        this.token = directory.readApiToken();
+    }
+
+    /** Returns the URL at which this host reaches a server that listens on {@code endpoint}. */
+    public static String formatUrl(Endpoint endpoint) {
+        return "http://" + (endpoint.isWildcard() ? "localhost:" + endpoint.port() : endpoint);
+    }
+
+    public String getBaseUrl() {
+        return baseUrl;
+    }
+
+    public JsonNode lookupRecord(LookupTarget target, @Nullable String clientName) {
+        return sendRequest(
+                "GET",
+                "/v1/records/" + target
+                        + (clientName == null
+                                ? ""
+                                : "?client=" + URLEncoder.encode(clientName, StandardCharsets.UTF_8)),
+                null);
+    }
+
+    public JsonNode publishRecord(JsonNode request) {
+        return sendRequest("POST", "/v1/records", request);
+    }
+
+    public JsonNode getReplicas(LookupTarget target) {
+        return sendRequest("GET", "/v1/replicas/" + target, null);
+    }
+
+    public JsonNode getStatus() {
+        return sendRequest("GET", "/v1/status", null);
+    }
+
+    JsonNode registerService(JsonNode request) {
+        return sendRequest("POST", "/v1/services", request);
+    }
+
+    JsonNode listServices() {
+        return sendRequest("GET", "/v1/services", null);
+    }
+
+    JsonNode withdrawService(ServiceAddress address) {
+        return sendRequest("DELETE", "/v1/services/" + address, null);
+    }
+
+    /** Republishes a record and reports each result. Returns when the connection, once established, is lost. */
+    void streamPublication(JsonNode request, Consumer<JsonNode> resultConsumer) {
+        InputStream body = openResponse("POST", "/v1/publications", request, NO_TIMEOUT);
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                resultConsumer.accept(requireAccepted(MAPPER.readTree(line)));
+            }
+        } catch (IOException expected) {
+            // The response has no last chunk, so it always ends with an exception when the router stops.
+        }
+    }
+
+    private JsonNode sendRequest(String method, String path, @Nullable JsonNode request) {
+        try (InputStream body = openResponse(method, path, request, TIMEOUT_MILLIS)) {
+            return requireAccepted(MAPPER.readTree(body));
+        } catch (IOException exception) {
+            throw createUnavailableException(exception);
+        }
+    }
+
+    private InputStream openResponse(String method, String path, @Nullable JsonNode request, int readTimeoutMillis) {
+        try {
+            // A configured proxy must never see the token, a private key or an address.
+            HttpURLConnection connection =
+                    (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setRequestMethod(method);
+            connection.setRequestProperty("Authorization", "Bearer " + token);
+            connection.setInstanceFollowRedirects(false);
+            connection.setConnectTimeout(TIMEOUT_MILLIS);
+            connection.setReadTimeout(readTimeoutMillis);
+            if (request != null) {
+                connection.setRequestProperty("Content-Type", "application/json");
+                connection.setDoOutput(true);
+                try (OutputStream body = connection.getOutputStream()) {
+                    body.write(MAPPER.writeValueAsBytes(request));
+                }
+            }
+            int statusCode = connection.getResponseCode();
+            InputStream body =
+                    statusCode == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream();
+            if (body == null
+                    || statusCode == HttpURLConnection.HTTP_UNAUTHORIZED
+                    || !String.valueOf(connection.getContentType()).endsWith("json")) {
+                throw new IOException(
+                        "HTTP " + statusCode + " from another server, or from a router with another api.token");
+            }
+            return body;
+        } catch (IOException exception) {
+            throw createUnavailableException(exception);
+        }
+    }
+
+    private static JsonNode requireAccepted(JsonNode response) {
+        if (response.path("status").asText().equals("REJECTED")) {
+            throw new IllegalArgumentException(response.path("message").asText());
+        }
+        return response;
+    }
+
+    private UnavailableException createUnavailableException(IOException cause) {
+        return new UnavailableException(
+                "the router does not answer at " + baseUrl + " (" + cause.getMessage()
+                        + "); start it with: netdb router --data-dir " + dataDirectory,
+                cause);
+    }
+}

@@ -1,0 +1,36 @@
+package net.redwater.netdb.cli.api;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.core.record.LookupTarget;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code netdb lookup}. */
+@Command(name = "lookup", description = "Look up a service or a router through a running router.")
+public final class LookupCommand implements Callable<Integer> {
+    @Mixin
+    private DataDirectoryOption dataDirectory;
+
+    @Parameters(paramLabel = "ADDRESS_OR_ROUTER_KEY", description = "A service address or a router key.")
+    private LookupTarget target;
+
+    @Option(
+            names = "--client",
+            paramLabel = "NAME",
+            description = "The client identity to use. Identities share no tunnel and no state.")
+    private @Nullable String clientName;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        return ResultPrinter.reportResult(
+                output, dataDirectory.createApiClient().lookupRecord(target, clientName));
+    }
+}

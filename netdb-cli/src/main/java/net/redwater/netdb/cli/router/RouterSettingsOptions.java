@@ -1,0 +1,112 @@
+package net.redwater.netdb.cli.router;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.config.DataDirectory;
+import net.redwater.netdb.router.config.EndpointText;
+import net.redwater.netdb.router.config.NetworkFile;
+import net.redwater.netdb.router.config.RouterConfig;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Mixin with the settings of a new router. They are the initial values of its {@code router.toml}. */
+final class RouterSettingsOptions {
+    @Option(
+            names = "--udp-listen",
+            paramLabel = "IP:PORT",
+            description = "The UDP socket's address. Default: all addresses, port 7650.")
+    private @Nullable Endpoint udpListen;
+
+    @Option(
+            names = "--udp-advertise",
+            paramLabel = "IP:PORT",
+            description = "The address that other routers send to, if it is not --udp-listen.")
+    private @Nullable Endpoint udpAdvertise;
+
+    @Option(
+            names = "--public",
+            description =
+                    "Declare the UDP port open instead of testing it. The first router to join a small network has no peer for the test.")
+    private boolean declaredPublic;
+
+    @Option(
+            names = "--api-listen",
+            paramLabel = "IP:PORT",
+            description = "The HTTP API's address. Default: 127.0.0.1:7651.")
+    private @Nullable Endpoint apiListen;
+
+    @Option(
+            names = "--floodfill",
+            paramLabel = "auto|on|off",
+            description = "Whether to volunteer as a floodfill. Default: auto.")
+    private @Nullable FloodfillMode floodfill;
+
+    @Option(
+            names = "--bandwidth",
+            paramLabel = "KBYTES_PER_SECOND",
+            description = "The limit on all that the router sends. Default: 256.")
+    private @Nullable Integer bandwidth;
+
+    /**
+     * Creates the files that {@code directory} lacks, so that the same command can be repeated. An option or network
+     * that contradicts an existing file is refused; it is neither ignored nor written over the operator's edits.
+     */
+    void initializeDirectory(DataDirectory directory, @Nullable Path networkFile) throws IOException {
+        NetworkDefinition network = networkFile == null ? null : NetworkFile.read(networkFile);
+        directory.initialize(buildConfig());
+        RouterConfig config = directory.readConfig();
+        requireMatch(directory, "--udp-listen", udpListen, config.udpListen());
+        requireMatch(
+                directory,
+                "--udp-advertise",
+                udpAdvertise,
+                config.udpAdvertise().orElse(config.udpListen()));
+        requireMatch(
+                directory,
+                "reachability (--public)",
+                declaredPublic ? Reachability.PUBLIC : null,
+                config.reachability());
+        requireMatch(directory, "--api-listen", apiListen, config.apiListen());
+        requireMatch(directory, "--floodfill", floodfill, config.floodfill());
+        requireMatch(directory, "--bandwidth", bandwidth, config.bandwidthKbytesPerSecond());
+        if (network == null) {
+            return;
+        }
+        if (Files.notExists(directory.getNetworkFile())) {
+            NetworkFile.write(directory.getNetworkFile(), network);
+        } else if (!directory.readNetwork().equals(network)) {
+            throw new IllegalArgumentException("--network " + networkFile + " differs from "
+                    + directory.getNetworkFile() + "; replace that file, or use another data directory");
+        }
+    }
+
+    private RouterConfig buildConfig() {
+        RouterConfig.Builder builder = RouterConfig.builder();
+        Optional.ofNullable(udpListen).ifPresent(builder::udpListen);
+        Optional.ofNullable(udpAdvertise)
+                .map(Endpoint::toString)
+                .map(EndpointText::parseDestination)
+                .ifPresent(builder::udpAdvertise);
+        Optional.ofNullable(apiListen).ifPresent(builder::apiListen);
+        Optional.ofNullable(floodfill).ifPresent(builder::floodfill);
+        Optional.ofNullable(bandwidth).ifPresent(builder::bandwidthKbytesPerSecond);
+        if (declaredPublic) {
+            builder.reachability(Reachability.PUBLIC);
+        }
+        return builder.build();
+    }
+
+    private static void requireMatch(
+            DataDirectory directory, String option, @Nullable Object requested, Object configured) {
+        if (requested != null && !requested.equals(configured)) {
+            throw new IllegalArgumentException(option + " is " + requested + ", but " + directory.getConfigFile()
+                    + " already has " + configured + "; edit that file to change it");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package net.redwater.netdb.cli.scenario;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import net.redwater.netdb.cli.common.ExitCodes;
+import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.testbed.exploration.ScenarioExplorer;
+import net.redwater.netdb.testbed.exploration.ScenarioGenerator;
+import net.redwater.netdb.testbed.exploration.SeedFailure;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "explore",
+        description = "Simulate random small scenarios, one per seed. Exits 1 if any has a violation.")
+final class ScenarioExploreCommand implements Callable<Integer> {
+    private static final int SCENARIOS_PER_PROGRESS_LINE = 50;
+
+    @Option(names = "--first-seed", paramLabel = "N", description = "The first seed. Default: 1.")
+    private long firstSeed = 1;
+
+    @Option(names = "--count", paramLabel = "N", description = "The number of consecutive seeds. Default: 100.")
+    private int count = 100;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            description = "Where to write seed-N.toml for each failing seed. Default: failed-seeds.")
+    private Path outputDirectory = Path.of("failed-seeds");
+
+    @Mixin
+    private ThreadCountOption threads;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() {
+        if (count < 1) {
+            throw new IllegalArgumentException("--count is " + count + ", expected at least 1");
+        }
+        List<SeedFailure> failures =
+                ScenarioExplorer.exploreSeeds(firstSeed, count, threads.getThreadCount(), this::handleCompletion);
+        ObjectMapper mapper = new ObjectMapper();
+        ObjectNode document =
+                mapper.createObjectNode().put("first_seed", firstSeed).put("count", count);
+        output.printResult(document.set("failures", mapper.valueToTree(failures)), formatSummary(failures));
+        return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
+    }
+
+    /** Reports each failure at once, so that an interrupted exploration loses nothing. */
+    private void handleCompletion(int completedCount, @Nullable SeedFailure failure) {
+        if (failure != null) {
+            output.printProgress("seed " + failure.seed() + " failed (" + writeScenario(failure.seed()) + "): "
+                    + failure.cause() + ": " + failure.description());
+        }
+        if (completedCount % SCENARIOS_PER_PROGRESS_LINE == 0) {
+            output.printProgress(completedCount + " of " + count + " scenarios completed");
+        }
+    }
+
+    private Path writeScenario(long seed) {
+        try {
+            Path file = Files.createDirectories(outputDirectory).resolve("seed-" + seed + ".toml");
+            return Files.writeString(file, ScenarioGenerator.generateScenario(seed));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private String formatSummary(List<SeedFailure> failures) {
+        Map<String, List<Long>> seedsByCause = failures.stream()
+                .collect(Collectors.groupingBy(
+                        failure -> failure.cause() + " in " + failure.pattern(),
+                        TreeMap::new,
+                        Collectors.mapping(SeedFailure::seed, Collectors.toList())));
+        StringBuilder summary = new StringBuilder(failures.size() + " of " + count + " scenarios failed");
+        seedsByCause.forEach((cause, seeds) ->
+                summary.append("\n  ").append(cause).append(": seeds ").append(seeds));
+        return summary.toString();
+    }
+}

@@ -1,0 +1,39 @@
+package net.redwater.netdb.cli.scenario;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import net.redwater.netdb.testbed.simulator.SimulationOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "simulate",
+        description = "Run a scenario in virtual time: one seed, one result. Exits 1 on any violation.")
+final class ScenarioSimulateCommand implements Callable<Integer> {
+    @Mixin
+    private ScenarioOptions scenarioOptions;
+
+    @Mixin
+    private ThreadCountOption threads;
+
+    @Option(names = "--real-crypto", description = "Use the production cryptography instead of the fast stand-in.")
+    private boolean realCrypto;
+
+    @Mixin
+    private ReportOutput output;
+
+    @Override
+    public Integer call() throws IOException {
+        Scenario scenario = scenarioOptions.readScenario();
+        SimulationOptions options = new SimulationOptions(threads.getThreadCount(), realCrypto);
+        output.createDirectory();
+        ScenarioSimulation.Result result =
+                ScenarioSimulation.run(scenario, options, NodeCustomizer.NONE, output::printProgress);
+        output.writeCounters(result.run().counters());
+        return output.writeReport(result.report());
+    }
+}
