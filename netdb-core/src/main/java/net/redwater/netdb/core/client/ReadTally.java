@@ -120,7 +120,9 @@ final class ReadTally {
         }
         boolean sufficient = Quorum.areMet(groups.getReadQuorums(), this::hasAnswer)
                 ? retried || timedOut
-                : retried && !isolated && isSufficientWithoutQuorums(groups, timedOut);
+                : retried
+                        && (!isolated || reachesClosestWriteQuorum(groups))
+                        && isSufficientWithoutQuorums(groups, timedOut);
         return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;
     }
 
@@ -141,6 +143,11 @@ final class ReadTally {
     private boolean canRelyOnSeniors(ReplicaGroups groups) {
         return isClosestGroupSuspect(groups)
                 && ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::hasAnswer);
+    }
+
+    /** If so, an isolated router is not the one that is cut off from this key (R15), as in an even split. */
+    private boolean reachesClosestWriteQuorum(ReplicaGroups groups) {
+        return ReplicaGroups.getWriteQuorum(groups.closest()).isMet(this::hasAnswer);
     }
 
     private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {

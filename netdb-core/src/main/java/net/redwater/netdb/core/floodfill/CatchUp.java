@@ -127,7 +127,9 @@ final class CatchUp {
         boolean usable = restAreSilent
                 ? hasGroupQuorum || holdsRecord || answerCount >= ReplicaGroups.MIN_REPLICA_COUNT
                 : hasGroupQuorum && isOverdue();
-        return usable && !isolated ? Readiness.PROVISIONAL : Readiness.NOT_READY;
+        return usable && (!isolated || hasGroupQuorum(groups.closest(), isReconciled))
+                ? Readiness.PROVISIONAL
+                : Readiness.NOT_READY;
     }
 
     /** In a group of 4 or 7 that includes this floodfill, a read quorum of the others would need a faulty one. */
