@@ -79,7 +79,7 @@ final class ScenarioBenchmarkMemoryCommand implements Callable<Integer> {
             NetworkDefinition network = new NetworkOptions().createNetwork(founders, false);
             NetworkFile.write(dataDirectory.getNetworkFile(), network);
 
-            ReplicaRange range = peers.serveTable(network).getRange(floodfill.getPosition());
+            ReplicaRange range = peers.serveTable(network, floodfill);
             RouterProcess router = scope.openResource(() -> Devnet.start(List.of(directory), List.of()))
                     .getRouters()
                     .get(0);

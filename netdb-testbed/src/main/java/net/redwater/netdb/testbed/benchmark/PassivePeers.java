@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.benchmark;
 
+import net.redwater.netdb.core.routing.ReplicaRange;
+import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,15 +26,15 @@ import net.redwater.netdb.router.runtime.UdpSocket;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 
 /**
- * The other floodfills of a measured router's table, each on its own loopback socket. They are production nodes that are
- * never started: they serve probes, polls, stores and reconciliation but run no periodic task, so one thread hosts thousands.
+ * The other floodfills of a measured router's table: production nodes, each on its own loopback socket. Only those that
+ * share keys with it are started. The rest answer probes and polls but run no periodic task, so one thread hosts all.
  */
 public final class PassivePeers {
     private final RouterLoop loop;
     private final SqliteDatabase database;
     private final List<Peer> peers = new ArrayList<>();
 
-    private record Peer(RouterIdentity identity, UdpSocket socket) {}
+    private record Peer(RouterIdentity identity, UdpSocket socket) { Contact getContact() { return Contact.of(identity, socket.getLocalEndpoint()); } }
 
     /** The peers hold no router records, and would refuse samples. Given empty ones, a router relays through floodfills. */
     private static final class EmptyRelaySamples implements Interceptors {
@@ -57,22 +59,23 @@ public final class PassivePeers {
 
     public List<Contact> getContacts() {
         return peers.stream()
-                .map(peer -> Contact.of(peer.identity(), peer.socket().getLocalEndpoint()))
+                .map(Peer::getContact)
                 .toList();
     }
 
-    /** Starts serving the table of all peers and the founders of {@code network}, and returns it. */
-    public FloodfillTable serveTable(NetworkDefinition network) {
+    /** Serves the table of all peers and the founders of {@code network}, and returns the range of {@code floodfill}. */
+public ReplicaRange serveTable(NetworkDefinition network, Contact floodfill) {
         Map<Contact, Floodfill> members = new LinkedHashMap<>();
         long optInMillis = System.currentTimeMillis();
         getContacts().forEach(contact -> members.put(contact, new Floodfill(contact, optInMillis - members.size())));
         network.founders().forEach(founder -> members.put(founder.contact(), founder));
         FloodfillTable table = FloodfillTable.of(members.values());
-        CompletableFuture.runAsync(() -> createNodes(network, table), loop).join();
-        return table;
+        ReplicaRange range = table.getRange(floodfill.getPosition());
+CompletableFuture.runAsync(() -> createNodes(network, table, table.findReplicas(range)), loop).join();
+        return range;
     }
 
-    private void createNodes(NetworkDefinition network, FloodfillTable table) {
+    private void createNodes(NetworkDefinition network, FloodfillTable table, Set<Contact> startedPeers) {
         MembershipCache cache = new MembershipCache();
         for (int index = 0; index < peers.size(); index++) {
             Peer peer = peers.get(index);
@@ -84,6 +87,7 @@ public final class PassivePeers {
                     new EmptyRelaySamples());
             node.getMembership().importTable(table, true);
             peer.socket().setReceiver(node::handleDatagram);
+if (startedPeers.contains(peer.getContact())) { node.start(); }
         }
     }
 }
