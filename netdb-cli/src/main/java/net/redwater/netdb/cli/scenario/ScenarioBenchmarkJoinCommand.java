@@ -25,7 +25,7 @@ final class ScenarioBenchmarkJoinCommand implements Runnable {
 
     @Override
     public void run() {
-        output.printProgress("Simulating " + FLOODFILL_COUNT + " floodfills; this takes a few minutes");
+        output.printProgress("Simulating " + FLOODFILL_COUNT + " floodfills; this takes about 10 minutes");
         JoinBenchmark.Result result =
                 JoinBenchmark.runBenchmark(seed, FLOODFILL_COUNT, NEW_ROUTER_COUNT, IDLE_DURATION);
         output.printRecord(

@@ -24,14 +24,16 @@ final class AttachmentFetcher {
     private static final class Offer {
         final SentQuery query;
         final long token;
+        final long hedgeDelayMillis;
         final BlobAssembler assembler = new BlobAssembler();
         int pullCount;
         long pulledAtMillis;
         byte @Nullable [] attachment;
 
-        Offer(SentQuery query, long token) {
+        Offer(SentQuery query, long token, long hedgeDelayMillis) {
             this.query = query;
             this.token = token;
+            this.hedgeDelayMillis = hedgeDelayMillis;
         }
     }
 
@@ -41,9 +43,9 @@ final class AttachmentFetcher {
         this.timing = timing;
     }
 
-    void addOffer(SentQuery query, long token) {
+    void addOffer(SentQuery query, long token, long nowMillis) {
         if (offers.size() < attachmentLimit + MAX_HEDGED_PULLS) {
-            offers.add(new Offer(query, token));
+            offers.add(new Offer(query, token, timing.getPullHedgeDelayMillis(nowMillis - query.sentAtMillis())));
         }
     }
 
@@ -74,8 +76,8 @@ final class AttachmentFetcher {
                 }
                 sendPull(offer, nowMillis);
             }
-            boolean timely = offer.pullCount == 1 && nowMillis < offer.pulledAtMillis + timing.hedgeDelayMillis();
-            long delayMillis = timely ? timing.hedgeDelayMillis() : timing.retransmitDelayMillis();
+            boolean timely = offer.pullCount == 1 && nowMillis < offer.pulledAtMillis + offer.hedgeDelayMillis;
+            long delayMillis = timely ? offer.hedgeDelayMillis : timing.retransmitDelayMillis();
             nextDeadlineMillis = Math.min(nextDeadlineMillis, offer.pulledAtMillis + delayMillis);
             missingCount -= timely ? 1 : 0;
         }

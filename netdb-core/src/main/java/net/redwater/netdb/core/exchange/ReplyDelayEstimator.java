@@ -9,6 +9,9 @@ final class ReplyDelayEstimator {
     private static final long MIN_HEDGE_DELAY_MILLIS = 4;
     private static final long MAX_HEDGE_DELAY_MILLIS = 1000;
 
+    /** A small deviation is jitter, which has a long tail. A large one comes from distance, and 2 of it suffice. */
+    private static final double MAX_JITTER_MARGIN_MILLIS = 40;
+
     private double meanMillis = -1;
     private double deviationMillis;
     private long hedgeDelayMillis = INITIAL_HEDGE_DELAY_MILLIS;
@@ -24,7 +27,8 @@ final class ReplyDelayEstimator {
             deviationMillis += (Math.abs(sampleMillis - meanMillis) - deviationMillis) / 16;
             meanMillis += (sampleMillis - meanMillis) / 16;
         }
-        long estimateMillis = (long) Math.ceil(meanMillis + 4 * deviationMillis);
+        double marginMillis = Math.max(2 * deviationMillis, Math.min(4 * deviationMillis, MAX_JITTER_MARGIN_MILLIS));
+        long estimateMillis = (long) Math.ceil(meanMillis + marginMillis);
         hedgeDelayMillis = Math.max(MIN_HEDGE_DELAY_MILLIS, Math.min(MAX_HEDGE_DELAY_MILLIS, estimateMillis));
     }
 

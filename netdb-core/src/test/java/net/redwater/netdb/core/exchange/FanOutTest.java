@@ -93,6 +93,8 @@ class FanOutTest {
                 || !datagram.source().equals(withholding));
 
         assertThat(getAttachments(network.sendRelayed(network.createLookup()))).containsExactly(record);
+        // Two round trips of 20 ms and a timeout of 45 ms, instead of the initial hedge delay of 250 ms.
+        assertThat(network.scheduler.getMonotonicMillis()).isEqualTo(85);
     }
 
     @Test

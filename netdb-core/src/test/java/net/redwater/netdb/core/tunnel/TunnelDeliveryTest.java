@@ -57,7 +57,7 @@ class TunnelDeliveryTest {
             int[] cellsUntilLoss = {linkIndex};
             fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL || cellsUntilLoss[0]-- != 0);
 
-            assertThat(measureRequestMillis(tunnel) - losslessMillis).isBetween(100L, 200L);
+            assertThat(measureRequestMillis(tunnel) - losslessMillis).isBetween(100L, 150L);
         }
         assertThat(fixture.servedRequests).hasSize(7);
     }

@@ -1,12 +1,11 @@
 package net.redwater.netdb.testbed.benchmark;
 
-import net.redwater.netdb.core.routing.ReplicaRange;
-import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
@@ -19,6 +18,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.router.runtime.RouterLoop;
@@ -34,7 +34,11 @@ public final class PassivePeers {
     private final SqliteDatabase database;
     private final List<Peer> peers = new ArrayList<>();
 
-    private record Peer(RouterIdentity identity, UdpSocket socket) { Contact getContact() { return Contact.of(identity, socket.getLocalEndpoint()); } }
+    private record Peer(RouterIdentity identity, UdpSocket socket) {
+        Contact getContact() {
+            return Contact.of(identity, socket.getLocalEndpoint());
+        }
+    }
 
     /** The peers hold no router records, and would refuse samples. Given empty ones, a router relays through floodfills. */
     private static final class EmptyRelaySamples implements Interceptors {
@@ -58,20 +62,19 @@ public final class PassivePeers {
     }
 
     public List<Contact> getContacts() {
-        return peers.stream()
-                .map(Peer::getContact)
-                .toList();
+        return peers.stream().map(Peer::getContact).toList();
     }
 
     /** Serves the table of all peers and the founders of {@code network}, and returns the range of {@code floodfill}. */
-public ReplicaRange serveTable(NetworkDefinition network, Contact floodfill) {
+    public ReplicaRange serveTable(NetworkDefinition network, Contact floodfill) {
         Map<Contact, Floodfill> members = new LinkedHashMap<>();
         long optInMillis = System.currentTimeMillis();
         getContacts().forEach(contact -> members.put(contact, new Floodfill(contact, optInMillis - members.size())));
         network.founders().forEach(founder -> members.put(founder.contact(), founder));
         FloodfillTable table = FloodfillTable.of(members.values());
         ReplicaRange range = table.getRange(floodfill.getPosition());
-CompletableFuture.runAsync(() -> createNodes(network, table, table.findReplicas(range)), loop).join();
+        CompletableFuture.runAsync(() -> createNodes(network, table, table.findReplicas(range)), loop)
+                .join();
         return range;
     }
 
@@ -87,7 +90,9 @@ CompletableFuture.runAsync(() -> createNodes(network, table, table.findReplicas(
                     new EmptyRelaySamples());
             node.getMembership().importTable(table, true);
             peer.socket().setReceiver(node::handleDatagram);
-if (startedPeers.contains(peer.getContact())) { node.start(); }
+            if (startedPeers.contains(peer.getContact())) {
+                node.start();
+            }
         }
     }
 }

@@ -13,9 +13,6 @@ public final class Link {
     /** Also the amplification limit of R13. */
     static final int MAX_TRANSMISSIONS = 3;
 
-    /** How long an acknowledgment waits for a cell to carry it. See journal/tunnel-retransmission.md. */
-    static final int MAX_ACK_DELAY_MILLIS = 60;
-
     /** The round-trip time assumed before the first sample. */
     static final int INITIAL_ROUND_TRIP_MILLIS = 450;
 
@@ -25,6 +22,7 @@ public final class Link {
     private final LinkTable table;
     private final LinkId id;
     private final LinkCodec codec;
+    private final RoundTripEstimator roundTrip;
     private final Listener listener;
     private final RetransmissionQueue sendQueue;
     private final ReceiveWindow window = new ReceiveWindow();
@@ -46,6 +44,7 @@ public final class Link {
         this.table = table;
         this.id = id;
         this.codec = codec;
+        this.roundTrip = roundTrip;
         this.listener = listener;
         sendQueue = new RetransmissionQueue(table, id.peer(), roundTrip);
         acknowledgmentTimer = new DeadlineTimer(table.getEnvironment(), this::sendAcknowledgment);
@@ -127,7 +126,7 @@ public final class Link {
         if (++unacknowledgedCellCount == MAX_UNACKNOWLEDGED_CELLS) {
             sendAcknowledgment();
         } else if (!acknowledgmentTimer.isSet()) {
-            acknowledgmentTimer.setDeadline(nowMillis + MAX_ACK_DELAY_MILLIS);
+            acknowledgmentTimer.setDeadline(nowMillis + AcknowledgmentDelay.getLocalMillis(roundTrip.getMeanMillis()));
         }
     }
 
@@ -138,7 +137,7 @@ public final class Link {
     private Acknowledgment takeAcknowledgment() {
         unacknowledgedCellCount = 0;
         acknowledgmentTimer.clearDeadline();
-        int delayMillis = (int) Math.min(MAX_ACK_DELAY_MILLIS, getNowMillis() - highestSequenceArrivalMillis);
+        int delayMillis = (int) Math.min(AcknowledgmentDelay.MAX_MILLIS, getNowMillis() - highestSequenceArrivalMillis);
         return window.createAcknowledgment(window.getHighestSequence(), delayMillis);
     }
 

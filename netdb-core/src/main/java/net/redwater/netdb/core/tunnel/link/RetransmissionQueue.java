@@ -53,7 +53,8 @@ final class RetransmissionQueue {
         for (Iterator<Entry> iterator = entries.iterator(); iterator.hasNext(); ) {
             Entry entry = iterator.next();
             if (entry.sequence == acknowledgment.sequence()) {
-                sampleRoundTrip(entry, nowMillis - Math.min(acknowledgment.delayMillis(), Link.MAX_ACK_DELAY_MILLIS));
+                sampleRoundTrip(
+                        entry, nowMillis - Math.min(acknowledgment.delayMillis(), AcknowledgmentDelay.MAX_MILLIS));
             }
             if (acknowledgment.coversSequence(entry.sequence)) {
                 iterator.remove();
@@ -111,7 +112,8 @@ final class RetransmissionQueue {
     }
 
     private long getDeadlineMillis(Entry entry) {
-        long timeoutMillis = roundTrip.getUpperBoundMillis() + Link.MAX_ACK_DELAY_MILLIS;
+        long timeoutMillis =
+                roundTrip.getUpperBoundMillis() + AcknowledgmentDelay.getPeerMillis(roundTrip.getMeanMillis());
         return entry.lastSentMillis + timeoutMillis * entry.transmissionCount;
     }
 }
