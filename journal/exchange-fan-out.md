@@ -36,7 +36,7 @@ query took 39 to 43 µs without socket or handler, and sealing to 8 targets 328 
 We expected the pull to be free, because the fastest of 7 usually answers twice before the fifth answers once. That is
 not so in the tail: no round trip exceeds 200 ms, yet the p99 is 244 ms without loss. With 1% loss, 2% of pulls fail and
 wait for the hedge delay, which is the likely cause of the p99 of 390 ms. Pulling from two replicas would address the
-loss for about 790 more bytes. It has not been tried.
+loss for about 790 more bytes. [lookup-options.md](lookup-options.md) measures it, and a cheaper remedy.
 
 ## Details that came from review
 

@@ -48,6 +48,7 @@ In the first version every router of a group that started together ran its own t
 the lock.
 
 A command still takes about 0.6 s under this load, against a median of 5 to 9 ms for the same lookup over HTTP.
+[interface-timings.md](interface-timings.md) continues from here, and measures memory with a full table.
 
 ## `netdb demo`, once built
 

@@ -19,7 +19,7 @@ per lookup (calculated), and still miss the target.
 
 **Choice.** 60 ms meets the target and has nearly all of the saving on loopback, where datagrams are CPU.
 That saving depends on requests staying on one tunnel, so that each carries the acknowledgment of the
-previous response.
+previous response. Long links later got the 10 ms as well: see [lookup-options.md](lookup-options.md).
 
 **Wrong guess.** Discarding the RTT samples of retransmitted cells hides a queueing delay that makes every
 cell time out, so the first version timed them all from their first transmission. One real loss then
