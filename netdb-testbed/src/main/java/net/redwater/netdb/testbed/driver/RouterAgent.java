@@ -61,6 +61,11 @@ final class RouterAgent {
         RunTimeline timeline = context.findTimeline();
         long beginMillis =
                 timeline == null ? PlannedRouter.DURING_SETUP : timeline.toScenarioMillis(host.getTimeMicros());
+        if (timeline != null
+                && host.getTimeMicros() > timeline.getWarmupStartMicros()
+                && beginMillis > router.joinMillis()) {
+            machine.markRestarted();
+        }
         applyTransition(beginMillis);
         services.forEach(ServiceAgent::start);
         pollTimeline(beginMillis);

@@ -74,6 +74,11 @@ final class RouterMachine {
         return instance == null || instance.process().isPaused() ? null : instance;
     }
 
+    /** Declares that an earlier host process has run this router, so that it starts from its disk and the seeds. */
+    void markRestarted() {
+        needsTable = false;
+    }
+
     void applyState(FaultState state) {
         if (misbehavior != null) {
             misbehavior.setFloodfillMode(state.floodfillMode());
@@ -175,7 +180,6 @@ final class RouterMachine {
     }
 
     private NodeOptions createOptions() {
-
         return new NodeOptions(
                 context.plan.getEndpoint(router.index()),
                 router.isFirewalled() ? Reachability.FIREWALLED : Reachability.PUBLIC,
