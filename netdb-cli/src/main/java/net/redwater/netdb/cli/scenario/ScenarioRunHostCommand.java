@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.testbed.history.PublishHistory;
+import net.redwater.netdb.testbed.multihost.HostOptions;
 import net.redwater.netdb.testbed.multihost.HostRun;
 import net.redwater.netdb.testbed.multihost.HostsFile;
 import net.redwater.netdb.testbed.scenario.Scenario;
@@ -57,6 +59,18 @@ final class ScenarioRunHostCommand implements Callable<Integer> {
     @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the publishes.")
     private Path outputFile;
 
+    @Option(
+            names = "--timer-resolution-ms",
+            paramLabel = "N",
+            description = "Batch timers and link delays to save wake-ups (default: ${DEFAULT-VALUE}).")
+    private int timerResolutionMillis = 1;
+
+    @Option(
+            names = "--max-key-queries-per-second",
+            paramLabel = "N",
+            description = "The rate of one key above which a floodfill refers to proxies (default: ${DEFAULT-VALUE}).")
+    private int maxKeyQueriesPerSecond = NodeOptions.DEFAULT_MAX_KEY_QUERIES_PER_SECOND;
+
     @Mixin
     private ThreadCountOption threads;
 
@@ -70,12 +84,14 @@ final class ScenarioRunHostCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--start-time is " + startTimeSeconds + ", expected Unix seconds at most one day from now");
         }
+        HostOptions hostOptions =
+                new HostOptions(threads.getThreadCount(), timerResolutionMillis, maxKeyQueriesPerSecond);
         Scenario scenario = options.readScenario();
         PublishHistory publishes = new HostRun(scenario, options.readSybilNonces(scenario), dataDirectory)
                 .runRouters(
                         HostsFile.read(hostsFile, hostIndex),
                         Instant.ofEpochSecond(startTimeSeconds),
-                        threads.getThreadCount(),
+                        hostOptions,
                         output::printProgress);
         return ScenarioMergePublishesCommand.writePublishes(publishes, outputFile, output);
     }

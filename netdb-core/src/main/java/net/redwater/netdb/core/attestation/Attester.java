@@ -15,6 +15,9 @@ public final class Attester {
     /** With the exchange, UDP and IPv4 headers. */
     private static final int REPLY_WIRE_BYTES = AttestReply.BYTES + 58;
 
+    /** The signature doubles the processor time of a reply. */
+    private static final int QUERIES_PER_ATTESTATION = 2;
+
     private static final int MAX_BATCHER_COUNT = 4096;
 
     /** One proxy's sequence of batches for one key. */
@@ -33,6 +36,11 @@ public final class Attester {
         this.networkId = networkId;
         this.keyPair = keyPair;
         repliesPerMilli = bandwidthBytesPerMilli * BANDWIDTH_FRACTION / REPLY_WIRE_BYTES;
+    }
+
+    /** Returns the bytes per millisecond at which attestations take as much processor time as {@code queriesPerSecond}. */
+    public static double computeEquivalentBandwidth(int queriesPerSecond) {
+        return queriesPerSecond / 1000.0 / QUERIES_PER_ATTESTATION * REPLY_WIRE_BYTES / BANDWIDTH_FRACTION;
     }
 
     /** Returns the reply payload that attests to {@code answer}, which must have been read after the challenge arrived. */

@@ -39,6 +39,7 @@ public final class FloodfillServer implements RequestHandler {
     private final Channel directChannel;
     private final LoadControl loadControl;
     private final int maxRecordCount;
+    private final int maxKeyQueriesPerSecond;
     private @Nullable Replica replica;
 
     public FloodfillServer(
@@ -48,7 +49,8 @@ public final class FloodfillServer implements RequestHandler {
             MembershipView membership,
             Channel directChannel,
             LoadControl loadControl,
-            int maxRecordCount) {
+            int maxRecordCount,
+            int maxKeyQueriesPerSecond) {
         this.environment = environment;
         this.network = network;
         this.identity = identity;
@@ -56,6 +58,7 @@ public final class FloodfillServer implements RequestHandler {
         this.directChannel = directChannel;
         this.loadControl = loadControl;
         this.maxRecordCount = maxRecordCount;
+        this.maxKeyQueriesPerSecond = maxKeyQueriesPerSecond;
     }
 
     public void start() {
@@ -125,12 +128,13 @@ public final class FloodfillServer implements RequestHandler {
         ReadinessTracker readinessTracker =
                 new ReadinessTracker(environment, network.parameters(), membership, placement, reconciler);
         Flooder flooder = new Flooder(environment.scheduler(), directChannel, placement, store);
-        ReferralPolicy referralPolicy = new ReferralPolicy(environment.clock(), loadControl, membership);
+        ReferralPolicy referralPolicy =
+                new ReferralPolicy(environment.clock(), loadControl, membership, maxKeyQueriesPerSecond);
         Attester attester = new Attester(
                 environment,
                 network.parameters().networkId(),
                 identity.signingKeyPair(),
-                loadControl.getBytesPerMilli());
+                Math.min(loadControl.getBytesPerMilli(), Attester.computeEquivalentBandwidth(maxKeyQueriesPerSecond)));
         return new Replica(
                 store,
                 readinessTracker,

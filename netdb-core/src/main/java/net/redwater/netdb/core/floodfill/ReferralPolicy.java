@@ -8,7 +8,7 @@ import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
 
-/** Decides for which keys a replica sends clients to proxies: those that were over their fair share a moment ago. */
+/** Decides for which keys a replica sends clients to proxies: those recently over their fair share or the rate limit. */
 final class ReferralPolicy {
     /** What to do with one lookup query. */
     enum Action {
@@ -39,22 +39,25 @@ final class ReferralPolicy {
     private final Clock clock;
     private final LoadControl loadControl;
     private final MembershipView membership;
+    private final KeyRateMonitor rateMonitor;
     private final Map<RoutingKey, HotKey> hotKeys = new HashMap<>();
 
-    ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership) {
+    ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership, int maxKeyQueriesPerSecond) {
         this.clock = clock;
         this.loadControl = loadControl;
         this.membership = membership;
+        rateMonitor = new KeyRateMonitor(maxKeyQueriesPerSecond);
     }
 
     Action selectAction(RoutingKey routingKey) {
-        boolean overFairShare = loadControl.getShare(TrafficClass.LOOKUP).isOverFairShare(routingKey.suffix());
-        if (!overFairShare && hotKeys.isEmpty()) {
+        long nowMillis = clock.getMonotonicMillis();
+        boolean overLimit = rateMonitor.recordQuery(routingKey, nowMillis)
+                || loadControl.getShare(TrafficClass.LOOKUP).isOverFairShare(routingKey.suffix());
+        if (!overLimit && hotKeys.isEmpty()) {
             return Action.ANSWER;
         }
-        long nowMillis = clock.getMonotonicMillis();
         hotKeys.values().removeIf(entry -> Math.max(entry.referredUntilMillis, entry.proxiedUntilMillis) <= nowMillis);
-        if (overFairShare && hotKeys.size() < MAX_KEY_COUNT) {
+        if (overLimit && hotKeys.size() < MAX_KEY_COUNT) {
             hotKeys.computeIfAbsent(routingKey, unused -> new HotKey()).referredUntilMillis =
                     nowMillis + REFERRAL_MILLIS;
         }

@@ -79,7 +79,14 @@ public final class RouterNode {
         Channel directChannel = exchange.getDirectChannel();
         membership = new Membership(environment, network, identity, directChannel, options.membershipCache());
         floodfillServer = new FloodfillServer(
-                environment, network, identity, membership, directChannel, loadControl, options.maxRecordCount());
+                environment,
+                network,
+                identity,
+                membership,
+                directChannel,
+                loadControl,
+                options.maxRecordCount(),
+                options.maxKeyQueriesPerSecond());
         clientFactory = new ClientFactory(environment, network, identity, membership);
         presence = new Presence(
                 environment,

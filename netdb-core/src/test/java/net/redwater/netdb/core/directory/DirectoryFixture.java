@@ -141,7 +141,8 @@ final class DirectoryFixture {
                     this,
                     channel,
                     exchange.getLoadControl(),
-                    MAX_RECORD_COUNT);
+                    MAX_RECORD_COUNT,
+                    Integer.MAX_VALUE);
             for (RequestType type : FloodfillServer.REQUEST_TYPES) {
                 exchange.register(
                         type,

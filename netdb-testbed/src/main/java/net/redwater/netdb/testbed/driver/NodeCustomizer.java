@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.driver;
 
 import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.runtime.Environment;
 
 /** Lets a test break routers on purpose. Called on a router's thread each time that it starts. */
@@ -13,5 +14,9 @@ public interface NodeCustomizer {
 
     default Interceptors createInterceptors(int routerIndex, Environment environment) {
         return Interceptors.NONE;
+    }
+
+    default NodeOptions customizeOptions(NodeOptions options) {
+        return options;
     }
 }

@@ -167,7 +167,11 @@ final class RouterMachine {
             interceptors = misbehavior.install(environment, plan.getNetwork().parameters(), identity, interceptors);
         }
         RouterNode node = new RouterNode(
-                environment, plan.getNetwork(), identity, createOptions(), recorder.observe(interceptors));
+                environment,
+                plan.getNetwork(),
+                identity,
+                context.customizer.customizeOptions(createOptions()),
+                recorder.observe(interceptors));
         // After a restart the router has only its disk and the seeds, as in production.
         if (needsTable) {
             needsTable = false;

@@ -53,7 +53,7 @@ public final class HostRun {
      *
      * @return the publishes of this host, including those of its earlier processes
      */
-    public PublishHistory runRouters(HostsFile hosts, Instant startTime, int eventLoopCount, Consumer<String> progress)
+    public PublishHistory runRouters(HostsFile hosts, Instant startTime, HostOptions options, Consumer<String> progress)
             throws IOException {
         RunIdentity identity = new RunIdentity(
                 scenario.computeFingerprint(),
@@ -62,9 +62,10 @@ public final class HostRun {
                 hosts.firstEndpoints().size());
         Files.createDirectories(dataDirectory);
         // The sockets are bound first: that fails if the previous process is still running and writing the history.
-        try (SocketHost host = new SocketHost(scenario, sybilNonces, hosts, eventLoopCount, dataDirectory);
+        try (SocketHost host = new SocketHost(scenario, sybilNonces, hosts, options.eventLoopCount(), dataDirectory);
                 FrameLog log = new FrameLog(historyFile)) {
             host.setStartTime(startTime);
+            host.setTimerResolutionMillis(options.timerResolutionMillis());
             boolean over = host.getTimeMicros()
                     >= RunTimeline.ofFixedSetup(host.getPlan()).getRunEndMicros();
             List<byte[]> frames = FrameLog.readFrames(historyFile);
@@ -79,7 +80,7 @@ public final class HostRun {
             }
             if (!over) {
                 progress.accept("host " + hosts.localIndex() + " is ready; the start time is " + startTime);
-                driveRouters(host, log, progress);
+                driveRouters(host, options, log, progress);
             }
         }
         return importHistory(FrameLog.readFrames(historyFile)).getPublishes();
@@ -112,8 +113,9 @@ public final class HostRun {
                 clockAllowance.toMillis() * 1000);
     }
 
-    private static void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) throws IOException {
-        ScenarioDriver driver = new ScenarioDriver(host.getPlan(), host, NodeCustomizer.NONE, progress);
+    private static void driveRouters(
+            SocketHost host, NodeCustomizer customizer, FrameLog log, Consumer<String> progress) throws IOException {
+        ScenarioDriver driver = new ScenarioDriver(host.getPlan(), host, customizer, progress);
         driver.setCheckpoint(current -> saveIncrements(current, host::getExecutor, log));
         HostHistory history = driver.run().history();
         history.finish();

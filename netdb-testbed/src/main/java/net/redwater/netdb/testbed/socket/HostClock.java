@@ -10,11 +10,28 @@ final class HostClock {
     private volatile long offsetMillis;
 
     private volatile long wallOffsetMillis;
+    private volatile int timerResolutionMillis = 1;
 
     /** Must be called before the clock is read. */
     void setStartTime(Instant startTime) {
         wallOffsetMillis = Plan.START_MILLIS - startTime.toEpochMilli();
         offsetMillis = getWallTimeMillis() - SystemClock.INSTANCE.getMonotonicMillis();
+    }
+
+    void setTimerResolutionMillis(int resolutionMillis) {
+        timerResolutionMillis = resolutionMillis;
+    }
+
+    /** Rounds {@code dueMicros} to the nearest millisecond and then, unless that has passed, up to the timer resolution. */
+    long computeTimerDelayMillis(long nowMicros, long dueMicros) {
+        long dueMillis = (dueMicros + 500) / 1000;
+        long delayMillis = dueMillis - nowMicros / 1000;
+        return delayMillis <= 0 ? delayMillis : delayMillis + Math.floorMod(-dueMillis, timerResolutionMillis);
+    }
+
+    /** Returns what the rounding adds on average. Link delays are shortened by it, to keep their modelled mean. */
+    long getMeanTimerErrorMicros() {
+        return (timerResolutionMillis - 1) * 500L;
     }
 
     long getTimeMicros() {

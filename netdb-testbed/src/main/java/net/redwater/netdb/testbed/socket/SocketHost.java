@@ -77,6 +77,11 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
         clock.setStartTime(startTime);
     }
 
+    /** Makes timers, and so delayed datagrams, run together at multiples of {@code resolutionMillis}; the default is 1. */
+    public void setTimerResolutionMillis(int resolutionMillis) {
+        clock.setTimerResolutionMillis(resolutionMillis);
+    }
+
     /** Returns the thread of a local router. */
     public Executor getExecutor(int routerIndex) {
         return getBinding(routerIndex).loop();

@@ -55,10 +55,9 @@ final class SocketRouterHost implements RouterHost {
         return clock.getWallTimeMillis();
     }
 
-    /** Rounds to the nearest millisecond, so that link delays have the modelled mean. */
     @Override
     public Cancellable scheduleAt(long timeMicros, Runnable task) {
-        return scheduler.schedule((timeMicros + 500) / 1000 - getTimeMicros() / 1000, task);
+        return scheduler.schedule(clock.computeTimerDelayMillis(getTimeMicros(), timeMicros), task);
     }
 
     @Override
@@ -82,7 +81,9 @@ final class SocketRouterHost implements RouterHost {
         if (delayMicros == 0) {
             socket.send(destination, datagram);
         } else {
-            scheduleAt(getTimeMicros() + delayMicros, () -> socket.send(destination, datagram));
+            scheduleAt(
+                    getTimeMicros() + delayMicros - clock.getMeanTimerErrorMicros(),
+                    () -> socket.send(destination, datagram));
         }
     }
 

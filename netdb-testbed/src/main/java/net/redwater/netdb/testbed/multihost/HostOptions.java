@@ -1,0 +1,33 @@
+package net.redwater.netdb.testbed.multihost;
+
+import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+
+/**
+ * The settings that depend on a host's hardware and not on the scenario.
+ *
+ * @param timerResolutionMillis 1 by default, because coarser timers add to the measured latency. Use 10 on small virtual
+ *     machines, where it saves about a sixth of the processor time; see journal/real-machines.md
+ * @param maxKeyQueriesPerSecond the {@link NodeOptions#maxKeyQueriesPerSecond} of every local router
+ */
+public record HostOptions(int eventLoopCount, int timerResolutionMillis, int maxKeyQueriesPerSecond)
+        implements NodeCustomizer {
+    /** Coarser timers would delay acknowledgments beyond the margin of a link's retransmission timeout. */
+    private static final int MAX_TIMER_RESOLUTION_MILLIS = 20;
+
+    public HostOptions {
+        if (timerResolutionMillis < 1 || timerResolutionMillis > MAX_TIMER_RESOLUTION_MILLIS) {
+            throw new IllegalArgumentException("timerResolutionMillis is " + timerResolutionMillis + ", expected 1 to "
+                    + MAX_TIMER_RESOLUTION_MILLIS);
+        }
+        if (maxKeyQueriesPerSecond < NodeOptions.MIN_KEY_QUERIES_PER_SECOND) {
+            throw new IllegalArgumentException("maxKeyQueriesPerSecond is " + maxKeyQueriesPerSecond
+                    + ", expected at least " + NodeOptions.MIN_KEY_QUERIES_PER_SECOND);
+        }
+    }
+
+    @Override
+    public NodeOptions customizeOptions(NodeOptions options) {
+        return options.withMaxKeyQueriesPerSecond(maxKeyQueriesPerSecond);
+    }
+}
