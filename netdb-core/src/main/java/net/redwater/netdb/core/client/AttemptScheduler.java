@@ -124,6 +124,10 @@ final class AttemptScheduler {
             scheduleAttempt(POLL_INTERVAL_MILLIS);
             return;
         }
+        if (!sentAttempts.isEmpty() && !context.retryBudget().acquireFurtherAttempt()) {
+            scheduleAttempt(RETRY_DELAY_MILLIS);
+            return;
+        }
         Attempt attempt = new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis());
         SentAttempt sent = new SentAttempt(tunnel, context.getMonotonicMillis());
         sentAttempts.add(sent);
@@ -148,6 +152,7 @@ final class AttemptScheduler {
 
     /** Waits for this router's thread to catch up. If it does not, an operation that has sent nothing is shed. */
     private void deferAttempt() {
+        context.retryBudget().recordLag();
         if (++deferralCount > MAX_DEFERRAL_COUNT && sentAttempts.isEmpty()) {
             operation.finish(new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS));
         } else {

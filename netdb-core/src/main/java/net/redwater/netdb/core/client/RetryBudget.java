@@ -10,7 +10,11 @@ final class RetryBudget {
     /** Lets an identity that rarely asks, such as a service, always retry. */
     private static final double RETRIES_PER_MILLI = 1.0 / 5000;
 
+    /** Longer than an operation, so that the backlog of one overload cannot start the next. */
+    private static final long LAG_RETENTION_MILLIS = 30_000;
+
     private final Clock clock;
+    private long restrictedUntilMillis = Long.MIN_VALUE;
     private double retryCount = MAX_RETRY_COUNT;
     private long refilledAtMillis;
 
@@ -21,6 +25,19 @@ final class RetryBudget {
 
     void recordOperation() {
         addRetries(RETRIES_PER_OPERATION);
+    }
+
+    /** Records that this router's thread is behind with its work. */
+    void recordLag() {
+        restrictedUntilMillis = clock.getMonotonicMillis() + LAG_RETENTION_MILLIS;
+    }
+
+    /**
+     * Returns whether an operation may send an attempt other than its first. That is free unless the thread was recently
+     * behind: if its peers are saturated too, they are silent instead of BUSY, and hedges would keep them so.
+     */
+    boolean acquireFurtherAttempt() {
+        return clock.getMonotonicMillis() >= restrictedUntilMillis || acquireRetry();
     }
 
     boolean acquireRetry() {
