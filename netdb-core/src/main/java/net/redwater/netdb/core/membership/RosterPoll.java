@@ -25,6 +25,11 @@ final class RosterPoll {
         MAJORITY,
         /** That, or three fresh votes: most members of an old table may be gone for good. */
         MAJORITY_OR_THREE_FRESH,
+        /**
+         * Votes from more than a third of the sample, or three fresh ones. For a router that is still fresh: with a third on
+         * its side of a partition, the other side cannot remove anyone (R15).
+         */
+        THIRD_OR_THREE_FRESH,
         /** Fresh votes from most of the sample. */
         FRESH_MAJORITY
     }
@@ -101,6 +106,10 @@ final class RosterPoll {
         boolean sufficient = switch (requirement) {
             case MAJORITY -> votes.size() >= sample.getMajorityCount();
             case MAJORITY_OR_THREE_FRESH -> votes.size() >= sample.getMajorityCount() || freshVotes.size() >= 3;
+            case THIRD_OR_THREE_FRESH ->
+                3 * votes.size() > sample.peers().size()
+                        || votes.size() >= sample.getMajorityCount()
+                        || freshVotes.size() >= 3;
             case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
         };
         if (!sufficient) {

@@ -88,7 +88,9 @@ final class RosterRefresher {
     private void pollWidely() {
         startPoll(
                 PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
-                RosterPoll.Requirement.MAJORITY_OR_THREE_FRESH,
+                local.isFresh() && failureCount > 0
+                        ? RosterPoll.Requirement.THIRD_OR_THREE_FRESH
+                        : RosterPoll.Requirement.MAJORITY_OR_THREE_FRESH,
                 this::handleResult);
     }
 
