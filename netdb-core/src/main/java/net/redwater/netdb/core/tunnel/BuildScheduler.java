@@ -19,11 +19,20 @@ final class BuildScheduler {
 
     private static final int MAX_BUILDS = 32;
 
+    private static final int FAILURES_BEFORE_FALLBACK = 2;
+
+    /** R6 needs the reports of two last relays. */
+    private static final int MIN_LAST_RELAY_COUNT = 2;
+
+    /** One more than is needed, so that a slow build costs no further round. */
+    private static final int FALLBACK_PATH_COUNT = MIN_LAST_RELAY_COUNT + 1;
+
     private final OriginContext context;
     private final TunnelBuild.Listener listener;
     private final List<TunnelBuild> builds = new ArrayList<>();
     private int consecutiveLateCount;
     private long lastStartMillis;
+    private long lastFallbackMillis = FirstHop.NEVER;
 
     BuildScheduler(OriginContext context, TunnelBuild.Listener listener) {
         this.context = context;
@@ -58,13 +67,39 @@ final class BuildScheduler {
         }
     }
 
+    /** Starts builds through floodfills if {@code workingPaths} are too few and several tunnels or builds have failed. */
+    void startFallbackBuilds(List<TunnelPath> workingPaths, long suspectTunnelCount) {
+        if (suspectTunnelCount + consecutiveLateCount < FAILURES_BEFORE_FALLBACK
+                || workingPaths.stream()
+                                .map(TunnelPath::getLastRelay)
+                                .distinct()
+                                .count()
+                        >= MIN_LAST_RELAY_COUNT
+                || context.getNowMillis() - lastFallbackMillis < RETRY_INTERVAL_MILLIS
+                || context.environment().scheduler().isOverloaded()) {
+            return;
+        }
+        List<TunnelPath> paths = new ArrayList<>(workingPaths);
+        builds.stream()
+                .filter(build -> build.getPath().fallback() && !build.isLate())
+                .forEach(build -> paths.add(build.getPath()));
+        for (int count = paths.size(); count < Math.max(FALLBACK_PATH_COUNT, workingPaths.size() + 1); count++) {
+            TunnelPath path = context.fallback().selectPath(paths);
+            if (path == null) {
+                return;
+            }
+            lastFallbackMillis = context.getNowMillis();
+            startBuildOnPath(path, paths, false);
+        }
+    }
+
     void recordLateBuild() {
         consecutiveLateCount = Math.min(LATE_BUILDS_BEFORE_BACKOFF, consecutiveLateCount + 1);
     }
 
     void recordBuildEnd(TunnelBuild build, boolean succeeded) {
         builds.remove(build);
-        if (succeeded) {
+        if (succeeded && !build.getPath().fallback()) {
             consecutiveLateCount = 0;
         }
     }
@@ -78,23 +113,29 @@ final class BuildScheduler {
     private boolean isExpectedToComplete(TunnelBuild build) {
         boolean firstHopBypassed = build.getPath().firstHop().isDown()
                 && !context.firstHops().getActiveHops().isEmpty();
-        return !build.isLate() && !build.isRetry() && !firstHopBypassed;
+        return !build.isLate()
+                && !build.isRetry()
+                && !firstHopBypassed
+                && !build.getPath().fallback();
     }
 
     /** Starts a build that is disjoint from {@code paths} if it can be, and adds its path to them. */
     private void startBuild(FirstHop hop, List<TunnelPath> paths, boolean retry) {
-        if (builds.size() == MAX_BUILDS) {
+        if (builds.size() >= MAX_BUILDS) {
             return;
         }
         lastStartMillis = context.getNowMillis();
         hop.recordAttempt(lastStartMillis);
         TunnelPath path = context.selector().selectPath(hop, getAvoidedRelays(paths));
-        if (path == null) {
-            return;
+        if (path != null) {
+            startBuildOnPath(path, paths, retry);
         }
+    }
+
+    private void startBuildOnPath(TunnelPath path, List<TunnelPath> paths, boolean retry) {
         BuildInitiator initiator = BuildInitiator.create(context.environment(), context.parameters(), path.relays());
         if (initiator == null) {
-            context.firstHops().recordFailure(hop, FirstHop.Failure.FAILED_BUILD);
+            context.firstHops().recordFailure(path.firstHop(), FirstHop.Failure.FAILED_BUILD);
             return;
         }
         TunnelBuild build = new TunnelBuild(context, path, initiator, retry, listener);

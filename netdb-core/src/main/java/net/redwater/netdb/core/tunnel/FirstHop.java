@@ -21,6 +21,7 @@ final class FirstHop {
     private int failureScore;
     private int confirmedFailureCount;
     private long lastAttemptMillis = NEVER;
+    private long lastAcknowledgmentMillis = NEVER;
     private long lastBuildMillis = NEVER;
     private long lastFailureMillis = NEVER;
     private long downSinceMillis = NEVER;
@@ -96,6 +97,14 @@ final class FirstHop {
 
     boolean hasBuiltSince(long timeMillis) {
         return lastBuildMillis > timeMillis;
+    }
+
+    boolean hasAcknowledgedSince(long timeMillis) {
+        return lastAcknowledgmentMillis > timeMillis;
+    }
+
+    void recordAcknowledgment(long nowMillis) {
+        lastAcknowledgmentMillis = nowMillis;
     }
 
     void recordAttempt(long nowMillis) {

@@ -28,6 +28,8 @@ final class FirstHopSet {
     /** Long enough for membership to notice an isolation, which stops the eviction of standbys. */
     private static final long MIN_STANDBY_DOWNTIME_MILLIS = 5_000;
 
+    private static final long MAX_ACKNOWLEDGMENT_AGE_MILLIS = 2_500;
+
     private static final byte[] STORAGE_KEY = "first_hops".getBytes(StandardCharsets.US_ASCII);
 
     private final Environment environment;
@@ -100,9 +102,11 @@ final class FirstHopSet {
         return getStickyHops().stream().filter(hop -> hop.isRetryDue(nowMillis)).toList();
     }
 
-    /** Records that a build or a probe has succeeded, so this router is not cut off. */
-    void recordConnectivity() {
-        lastConnectivityMillis = getNowMillis();
+    /** Records a successful build or probe. A fallback {@code path} works in a partition too, so it is no evidence. */
+    void recordConnectivity(TunnelPath path) {
+        if (!path.fallback()) {
+            lastConnectivityMillis = getNowMillis();
+        }
     }
 
     void recordFailure(FirstHop hop, FirstHop.Failure failure) {
@@ -125,6 +129,14 @@ final class FirstHopSet {
     /** Returns the hops that new tunnels use: the first two that are not down. */
     List<FirstHop> getActiveHops() {
         return hops.stream().filter(hop -> !hop.isDown()).limit(STICKY_COUNT).toList();
+    }
+
+    /** Returns the active hops that have just acknowledged a build, and so are on this router's side of a partition. */
+    List<FirstHop> getReachableHops() {
+        long sinceMillis = getNowMillis() - MAX_ACKNOWLEDGMENT_AGE_MILLIS;
+        return getActiveHops().stream()
+                .filter(hop -> hop.hasAcknowledgedSince(sinceMillis))
+                .toList();
     }
 
     private void replenishHops() {

@@ -157,7 +157,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         long deadlineMillis = Long.MAX_VALUE;
         List<TunnelPath> paths = new ArrayList<>();
         for (OriginTunnel tunnel : ranking.getTunnels()) {
-            if (!isDueForReplacement(tunnel)) {
+            if (!isDueForReplacement(tunnel) && !tunnel.getPath().fallback()) {
                 paths.add(tunnel.getPath());
                 boolean provisional = tunnel.getPath().sampleSize() < RelaySelector.SUFFICIENT_SAMPLE_SIZE;
                 deadlineMillis = Math.min(
@@ -166,9 +166,17 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         }
         if (paths.size() < kind.getTunnelCount()) {
             buildScheduler.startBuilds(paths, kind.getTunnelCount());
+            buildScheduler.startFallbackBuilds(getWorkingPaths(), ranking.countSuspectTunnels());
             deadlineMillis = nowMillis + INCOMPLETE_POLL_MILLIS;
         }
         maintenanceTimer.setDeadline(deadlineMillis);
+    }
+
+    private List<TunnelPath> getWorkingPaths() {
+        return ranking.getTunnels().stream()
+                .filter(tunnel -> tunnel.getHealth() != TunnelHealth.SUSPECT && !isDueForReplacement(tunnel))
+                .map(OriginTunnel::getPath)
+                .toList();
     }
 
     /** One suspect tunnel is usually a lost datagram. Several are an outage, so their last probes are not awaited. */
@@ -178,13 +186,12 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                 || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
     }
 
-    /** If the pool is over its target, retires an outdated or suspect tunnel, or else {@code newTunnel}. */
+    /** If the pool is over its target, retires a suspect, outdated or fallback tunnel, or else {@code newTunnel}. */
     private void retireSurplusTunnel(OriginTunnel newTunnel) {
-        List<OriginTunnel> tunnels = ranking.getTunnels();
-        if (tunnels.size() > kind.getTunnelCount()) {
-            OriginTunnel surplus = tunnels.stream()
-                    .filter(tunnel -> isDueForReplacement(tunnel) || tunnel.getHealth() == TunnelHealth.SUSPECT)
-                    .findFirst()
+        if (ranking.getTunnels().size() > kind.getTunnelCount()) {
+            OriginTunnel surplus = ranking.findTunnel(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
+                    .or(() -> ranking.findTunnel(this::isDueForReplacement))
+                    .or(() -> ranking.findTunnel(tunnel -> tunnel.getPath().fallback()))
                     .orElse(newTunnel);
             retireTunnel(surplus);
         }

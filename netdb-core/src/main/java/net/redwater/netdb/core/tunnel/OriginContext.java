@@ -13,6 +13,7 @@ record OriginContext(
         LinkTable links,
         RelaySelector selector,
         FirstHopSet firstHops,
+        FloodfillFallback fallback,
         TunnelStatistics statistics) {
     long getNowMillis() {
         return environment.clock().getMonotonicMillis();

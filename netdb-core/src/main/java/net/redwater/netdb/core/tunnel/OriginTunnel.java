@@ -190,7 +190,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     private void handleProbeEcho(Frame frame) {
         monitor.recordProbeEcho();
-        context.firstHops().recordConnectivity();
+        context.firstHops().recordConnectivity(path);
         if (frame.payload().length == Frame.MAX_PAYLOAD_BYTES) {
             path.firstHop().recordVerification();
         }

@@ -73,10 +73,23 @@ final class RelaySelector {
             }
             path.add(next);
         }
-        return new TunnelPath(firstHop, List.copyOf(path), sampleSize);
+        return new TunnelPath(firstHop, List.copyOf(path), sampleSize, false);
     }
 
-    private boolean isPlainRelay(Contact relay) {
+    /** Returns a path through {@code floodfills} that ends outside {@code usedLastRelays} if it can, or null. */
+    @Nullable
+    TunnelPath selectFallbackPath(FirstHop firstHop, List<Contact> floodfills, List<Contact> usedLastRelays) {
+        Contact first = firstHop.getContact();
+        List<Contact> candidates = filterRelays(floodfills, relay -> isCompatible(relay, List.of(first)));
+        Contact last = drawRelay(preferRelays(candidates, relay -> !usedLastRelays.contains(relay)));
+        if (last == null) {
+            return null;
+        }
+        Contact middle = drawRelay(filterRelays(candidates, relay -> isCompatible(relay, List.of(last))));
+        return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
+    }
+
+    boolean isPlainRelay(Contact relay) {
         return !membership.getTable().contains(relay.routerKey());
     }
 
@@ -92,7 +105,8 @@ final class RelaySelector {
         return true;
     }
 
-    private @Nullable Contact drawRelay(List<Contact> candidates) {
+    @Nullable
+    Contact drawRelay(List<Contact> candidates) {
         return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
     }
 

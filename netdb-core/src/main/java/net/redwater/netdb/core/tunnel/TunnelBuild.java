@@ -68,6 +68,11 @@ final class TunnelBuild implements OutboundHandshake.Listener {
     }
 
     @Override
+    public void handleAcknowledgment() {
+        path.firstHop().recordAcknowledgment(context.getNowMillis());
+    }
+
+    @Override
     public void handleReply(byte[] replyRecords) {
         OriginCipher cipher = initiator.readReply(replyRecords);
         if (cipher == null) {
@@ -77,8 +82,11 @@ final class TunnelBuild implements OutboundHandshake.Listener {
         }
         timer.cancel();
         long nowMillis = context.getNowMillis();
+        // A late build may have waited out a pause of this router or of a relay, which is no part of the round trip.
+        long roundTripMillis =
+                Math.min(nowMillis - startMillis, context.statistics().getRaceDelayMillis());
         context.statistics().recordBuildCompletion(nowMillis - startMillis);
-        context.firstHops().recordConnectivity();
+        context.firstHops().recordConnectivity(path);
         path.firstHop().recordBuild(nowMillis);
         listener.handleBuildEnd(
                 this,
@@ -87,7 +95,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
                         path,
                         cipher,
                         linkListener -> handshake.establishLink(replyRecords, linkListener),
-                        nowMillis - startMillis,
+                        roundTripMillis,
                         listener));
     }
 

@@ -27,13 +27,17 @@ public final class TunnelManager {
             Runnable connectivityCheck) {
         LinkTable links = new LinkTable(environment);
         RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
+        FirstHopSet firstHops = new FirstHopSet(environment, selector, membership, connectivityCheck);
+        FloodfillSurvey survey =
+                new FloodfillSurvey(environment, identity.key(), membership, exchange.getDirectChannel());
         context = new OriginContext(
                 environment,
                 parameters,
                 exchange,
                 links,
                 selector,
-                new FirstHopSet(environment, selector, membership, connectivityCheck),
+                firstHops,
+                new FloodfillFallback(selector, firstHops, survey),
                 new TunnelStatistics(environment.metrics()));
         relayService = new RelayService(environment, parameters, identity.encryptionKeyPair(), links, exchange);
     }

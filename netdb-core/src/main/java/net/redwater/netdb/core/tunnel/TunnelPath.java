@@ -8,5 +8,10 @@ import net.redwater.netdb.core.routing.Contact;
  *
  * @param relays all relays, the first hop first
  * @param sampleSize the {@link RelaySelector#getSampleSize} from which they were drawn
+ * @param fallback whether {@link FloodfillFallback} selected them, so that the tunnel is to be replaced soon
  */
-record TunnelPath(FirstHop firstHop, List<Contact> relays, int sampleSize) {}
+record TunnelPath(FirstHop firstHop, List<Contact> relays, int sampleSize, boolean fallback) {
+    Contact getLastRelay() {
+        return relays.get(relays.size() - 1);
+    }
+}

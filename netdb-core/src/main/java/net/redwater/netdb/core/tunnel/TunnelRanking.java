@@ -3,6 +3,8 @@ package net.redwater.netdb.core.tunnel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,6 +29,10 @@ final class TunnelRanking {
         if (tunnels.remove(tunnel)) {
             tunnels.add(tunnel);
         }
+    }
+
+    Optional<OriginTunnel> findTunnel(Predicate<OriginTunnel> condition) {
+        return tunnels.stream().filter(condition).findFirst();
     }
 
     long countSuspectTunnels() {

@@ -71,6 +71,7 @@ final class TunnelTestNetwork implements ReadyMembership {
                 servedRequests.add(request);
                 handler.handleRequest(request);
             });
+            exchange.register(RequestType.RELAY_PING, request -> request.reply(new byte[0], null));
             manager = new TunnelManager(
                     environment,
                     PARAMETERS,

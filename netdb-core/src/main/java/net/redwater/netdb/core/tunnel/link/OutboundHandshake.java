@@ -20,6 +20,9 @@ public final class OutboundHandshake {
 
     /** Receives the events of a handshake, and must end it with {@link #establishLink} or {@link #abort}. */
     public interface Listener {
+        /** The peer has answered for the first time. */
+        default void handleAcknowledgment() {}
+
         void handleReply(byte[] replyRecords);
 
         /** The peer or a later relay is full. */
@@ -70,6 +73,7 @@ public final class OutboundHandshake {
         byte[] records = codec.decodeAnswer(datagram);
         if (!acknowledged) {
             acknowledged = true;
+            listener.handleAcknowledgment();
             timer.cancel();
             roundTrip.addSample(environment.clock().getMonotonicMillis() - startMillis);
         }

@@ -1,0 +1,75 @@
+package net.redwater.netdb.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.RequestType;
+
+/** Finds floodfills that this router can reach, with direct pings. No lookup influences the targets (R12). */
+final class FloodfillSurvey {
+    static final long MIN_INTERVAL_MILLIS = 4_000;
+
+    private static final long MAX_AGE_MILLIS = 10_000;
+    private static final int TIMEOUT_MILLIS = 1_000;
+
+    private final Environment environment;
+    private final RecordKey ownKey;
+    private final MembershipView membership;
+    private final Channel channel;
+    private List<Contact> responders = List.of();
+    private long lastStartMillis = FirstHop.NEVER;
+    private long expiryMillis = FirstHop.NEVER;
+
+    FloodfillSurvey(Environment environment, RecordKey ownKey, MembershipView membership, Channel channel) {
+        this.environment = environment;
+        this.ownKey = ownKey;
+        this.membership = membership;
+        this.channel = channel;
+    }
+
+    /** Returns the floodfills that answered the last survey, or none if it has expired. */
+    List<Contact> getResponders() {
+        return environment.clock().getMonotonicMillis() < expiryMillis ? responders : List.of();
+    }
+
+    void refreshIfDue() {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        if (nowMillis - lastStartMillis < MIN_INTERVAL_MILLIS) {
+            return;
+        }
+        lastStartMillis = nowMillis;
+        byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
+        List<Request.Target> targets = selectFloodfills().stream()
+                .map(floodfill -> new Request.Target(floodfill, payload, false))
+                .toList();
+        channel.send(new Request(targets, List.of(), 0, null, false, TIMEOUT_MILLIS), response -> {
+            responders =
+                    response.replies().stream().map(Response.Reply::floodfill).toList();
+            expiryMillis = nowMillis + MAX_AGE_MILLIS;
+        });
+    }
+
+    /** Keeps the current responders, so that successive surveys accumulate the floodfills of a small side. */
+    private Set<Contact> selectFloodfills() {
+        Set<Contact> selection = new LinkedHashSet<>(getResponders());
+        List<Floodfill> candidates = new ArrayList<>(membership.getTable().getFloodfills());
+        for (int index = 0; index < candidates.size() && selection.size() < Request.MAX_TARGETS; index++) {
+            Collections.swap(candidates, index, environment.random().nextInt(index, candidates.size()));
+            Contact contact = candidates.get(index).contact();
+            if (!contact.routerKey().equals(ownKey)) {
+                selection.add(contact);
+            }
+        }
+        return selection;
+    }
+}
