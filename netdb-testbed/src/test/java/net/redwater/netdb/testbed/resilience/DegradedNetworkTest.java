@@ -1,0 +1,87 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFoundByAll;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every link has 2% loss and a round trip of 400 ms, and half of the routers are behind NAT. */
+class DegradedNetworkTest {
+    private static final int FLOODFILL_COUNT = 12;
+    private static final int RELAY_COUNT = 30;
+    private static final int PUBLIC_ROUTER_COUNT = FLOODFILL_COUNT + RELAY_COUNT;
+    private static final int LOOKUPS_PER_ROUTER = 5;
+
+    private final SimulatedNetwork network = SimulatedNetwork.builder()
+            .floodfillCount(FLOODFILL_COUNT)
+            .relayCount(RELAY_COUNT)
+            .linkRttMillis(400, 400)
+            .lossPercent(2)
+            .build();
+    private final List<SimulatedRouter> faultyRelays =
+            network.getRouters().subList(FLOODFILL_COUNT, FLOODFILL_COUNT + RELAY_COUNT / 10);
+    private final ServiceIdentity service = network.createService();
+    private final ServiceRecord body = network.createRecord();
+
+    @BeforeEach
+    void publishFromBehindNat() {
+        List<SimulatedRouter> firewalledRouters = addRouters(Reachability.FIREWALLED, PUBLIC_ROUTER_COUNT);
+        network.getRouters().forEach(SimulatedRouter::start);
+        network.runUntilHealthy();
+        // Tunnels built at a cold start use floodfills as relays, and would bypass faultyRelays.
+        network.runUntil(
+                () -> faultyRelays.stream()
+                        .allMatch(relay -> relay.getNode().getStatus().transitTunnelCount() >= 10),
+                900_000);
+        assertSaved(firewalledRouters.get(0), service, body);
+    }
+
+    @Test
+    void lookupsSucceedWhenATenthOfTheRelaysQuit() {
+        faultyRelays.forEach(SimulatedRouter::crash);
+
+        assertEveryActiveRouterFindsTheRecord();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROP", "ACK_AND_DROP"})
+    void lookupsSucceedWhenATenthOfTheRelaysDiscardTraffic(MisbehaviorMode mode) {
+        faultyRelays.forEach(relay -> relay.getMisbehavior().setRelayMode(mode));
+
+        assertEveryActiveRouterFindsTheRecord();
+    }
+
+    @Test
+    void lookupsSucceedOnRoutersThatHaveJustStarted() {
+        addRouters(Reachability.PUBLIC, 5).forEach(SimulatedRouter::start);
+        addRouters(Reachability.FIREWALLED, 5).forEach(SimulatedRouter::start);
+
+        assertEveryActiveRouterFindsTheRecord();
+    }
+
+    private List<SimulatedRouter> addRouters(Reachability reachability, int routerCount) {
+        return IntStream.range(0, routerCount)
+                .mapToObj(unused -> network.addRouter(reachability, FloodfillMode.OFF))
+                .toList();
+    }
+
+    private void assertEveryActiveRouterFindsTheRecord() {
+        List<SimulatedRouter> readers =
+                network.getRouters().stream().filter(SimulatedRouter::isActive).toList();
+        for (int lookupIndex = 0; lookupIndex < LOOKUPS_PER_ROUTER; lookupIndex++) {
+            assertFoundByAll(network, readers, service, body);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.OPERATION_TIMEOUT_MILLIS;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFoundByAll;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+
+/** Publishers that have no tunnel yet, or that do not know the newest version of their own record. */
+class PublisherRecoveryTest {
+    private static final long MAX_SAVE_DELAY_MILLIS = 5000;
+
+    /** Within the tolerated skew. A clock this far behind yields a version below that of the live record (R1). */
+    private static final long SLOW_CLOCK_OFFSET_MILLIS = -25_000;
+
+    private final SimulatedNetwork network = SimulatedNetwork.builder().start();
+    private final ServiceIdentity service = network.createService();
+    private final SimulatedRouter publisher = network.getRouter(20);
+    private final SimulatedRouter secondPublisher = network.getRouter(21);
+    private final SimulatedRouter reader = network.getRouter(22);
+
+    @Test
+    void firstPublishBeforeAnyTunnelExistsIsSaved() {
+        SimulatedRouter newRouter = network.addRouter(Reachability.FIREWALLED, FloodfillMode.OFF);
+        newRouter.start();
+        assertThat(newRouter.getNode().getStatus().tunnelCount()).isZero();
+
+        assertNewVersionIsFound(newRouter);
+    }
+
+    @Test
+    void firstPublishDuringAnOutageIsSavedSecondsAfterTheFirstTunnel() {
+        SimulatedRouter newRouter = network.addRouter(Reachability.FIREWALLED, FloodfillMode.OFF);
+        network.partitionRouters(List.of(newRouter));
+        newRouter.start();
+        ServiceRecord body = network.createRecord();
+        List<OperationResult.Status> statuses = new ArrayList<>();
+        newRouter.getPublisher(service).keepAlive(() -> body, new PublicationListener() {
+            @Override
+            public void handleResult(OperationResult result) {
+                statuses.add(result.getStatus());
+            }
+        });
+        network.advanceTime(120_000);
+        assertThat(statuses).containsOnly(OperationResult.Status.UNAVAILABLE);
+
+        network.removePartitions();
+        network.runUntil(() -> newRouter.getNode().getStatus().tunnelCount() > 0, 60_000);
+        network.advanceTime(MAX_SAVE_DELAY_MILLIS);
+
+        assertThat(statuses).endsWith(OperationResult.Status.SAVED);
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void publisherRestoredFromABackupSupersedesItsLiveRecord() {
+        assertNewVersionIsFound(publisher);
+        int backupId = publisher.createBackup();
+        assertNewVersionIsFound(publisher);
+
+        publisher.restoreBackup(backupId);
+        restartWithSlowClock(publisher);
+
+        assertNewVersionIsFound(publisher);
+    }
+
+    @Test
+    void publisherRestoredFromItsKeyAloneSupersedesItsLiveRecord() {
+        assertNewVersionIsFound(publisher);
+
+        publisher.eraseDisk();
+        restartWithSlowClock(publisher);
+
+        assertNewVersionIsFound(publisher);
+    }
+
+    @Test
+    void twoHostsSharingAKeySupersedeEachOther() {
+        restartWithSlowClock(secondPublisher);
+
+        List.of(publisher, secondPublisher, publisher, secondPublisher).forEach(this::assertNewVersionIsFound);
+    }
+
+    @Test
+    void twoHostsSharingAKeyConvergeAfterSigningTheSameVersion() {
+        List<OperationResult> results = new ArrayList<>();
+        long firstVersion = publisher.getPublisher(service).publish(network.createRecord(), results::add);
+        long secondVersion = secondPublisher.getPublisher(service).publish(network.createRecord(), results::add);
+        assertThat(secondVersion).isEqualTo(firstVersion);
+
+        network.advanceTime(OPERATION_TIMEOUT_MILLIS);
+
+        assertThat(results).hasSize(2).hasOnlyElementsOfType(OperationResult.Saved.class);
+        VersionStamp newestStamp = Collections.max(results.stream()
+                .map(result -> ((OperationResult.Saved) result).record().getStamp())
+                .toList());
+        for (SimulatedRouter replica : network.getClosestReplicas(service.address())) {
+            assertThat(replica.getNode().getStoredRecords().values())
+                    .extracting(SignedRecord::getStamp)
+                    .contains(newestStamp);
+        }
+        assertThat(reader.lookup(service.address())).isInstanceOfSatisfying(OperationResult.Found.class, found -> {
+            assertThat(found.record().getStamp()).isEqualTo(newestStamp);
+            assertFoundByAll(network, network.getRouters(), service, found.body());
+        });
+    }
+
+    private static void restartWithSlowClock(SimulatedRouter router) {
+        router.setClockOffsetMillis(SLOW_CLOCK_OFFSET_MILLIS);
+        router.start();
+    }
+
+    private void assertNewVersionIsFound(SimulatedRouter host) {
+        ServiceRecord body = network.createRecord();
+        assertSaved(host, service, body);
+        assertFound(reader, service, body);
+    }
+}
