@@ -30,6 +30,22 @@ overflowed. Lowering the cutoff from a pressure of 0.7 on gave 724 ms, against 7
 
 The first version of deferred pulls left a deadline in the past and looped for ever.
 
+## Retries fetched records for nothing
+
+`LookupOverloadTest` requires 90% of the peak answer rate at 10x, and failed after an unrelated change. Other seeds showed that
+it had been passing by chance. Bytes by datagram type gave the cause: records took 17.6 of 32 KB/s at 10x, more than at the peak,
+for fewer found lookups. Retries pulled a record before their quorum, and 4 copies if fewer than 3 replicas had been busy. At
+32 KB/s, seeds 1 to 8:
+
+| Change, cumulative | Answers/s at 10x | Lookups found/s at 10x | Failing seeds |
+|---|---|---|---|
+| None | 134 to 152 | 118 to 131 | 4 |
+| Retries also pull after the quorum | 145 to 165 | 121 to 150 | 2 |
+| One attachment while a senior is busy | 166 to 177 | 139 to 153 | 0 |
+| The same, only before the second response (kept) | 167 to 178 | 136 to 153 | 0 |
+
+Without the last limit, a hostile busy senior and a replica that sends useless attachments could together block every attempt.
+
 ## hot-key.toml in the simulator
 
 | Version | Failed lookups | Failed publishes | Promise 1 | Promise 3 |

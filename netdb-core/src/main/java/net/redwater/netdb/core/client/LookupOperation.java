@@ -180,10 +180,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
             quorums.add(ReplicaGroups.getReadQuorum(groups.senior()));
         }
         claimants.values().forEach(members -> quorums.add(new Quorum(members, 1)));
-        int attachmentLimit =
-                scheduler.getResponseCount() == 0 || (states.areOverloaded(groups) && claimants.size() <= 1)
-                        ? 1
-                        : Request.MAX_ATTACHMENTS;
+        int attachmentLimit = selectAttachmentLimit(groups, claimants.size());
         // Useless replies can satisfy the rules, so later attempts wait for every target, which reveals the silent
         // ones.
         boolean awaitsAll = rolledBack || scheduler.getResponseCount() >= 2;
@@ -193,6 +190,16 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 List.of(),
                 awaitsAll ? List.of() : CompletionRules.create(targets, quorums, isCounted),
                 attachmentLimit);
+    }
+
+    /**
+     * Several copies of the record defeat replicas that send useless ones, but displace answers under overload. One busy
+     * senior may be hostile, so it limits only the attempts before the second response.
+     */
+    private int selectAttachmentLimit(ReplicaGroups groups, int claimedVersionCount) {
+        int responseCount = scheduler.getResponseCount();
+        boolean overloaded = states.areOverloaded(groups) || (responseCount == 1 && states.isAnyBusy(groups.senior()));
+        return responseCount == 0 || (overloaded && claimedVersionCount <= 1) ? 1 : Request.MAX_ATTACHMENTS;
     }
 
     /**

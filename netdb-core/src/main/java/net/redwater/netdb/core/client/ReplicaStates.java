@@ -80,6 +80,10 @@ final class ReplicaStates {
                 && isAnyReferring(groups.getWitnesses());
     }
 
+    boolean isAnyBusy(List<Contact> replicas) {
+        return replicas.stream().anyMatch(replica -> getState(replica).isBusy());
+    }
+
     boolean isAnyReferring(List<Contact> replicas) {
         return replicas.stream().anyMatch(replica -> getState(replica).isReferring());
     }

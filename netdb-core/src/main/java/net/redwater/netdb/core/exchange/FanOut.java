@@ -222,9 +222,18 @@ final class FanOut implements Cancellable {
         SentQuery query =
                 new SentQuery(this, targetIndex, Objects.requireNonNull(endpoints[targetIndex]), datagram, nowMillis);
         queries[targetIndex] = query;
-        pullDeferred |= plan.spareMask() != 0 && findRetryAfterMillis(query) != null;
+        pullDeferred |= mayDeferPull() && findRetryAfterMillis(query) != null;
         chargeQuery(query);
         dispatcher.sendQuery(query);
+    }
+
+    /** An origin that asks for several attachments, or sets no rules, needs them even without a quorum. */
+    private boolean mayDeferPull() {
+        return plan.spareMask() != 0
+                || (relayFlow != null
+                        && uploads == null
+                        && plan.attachmentLimit() == 1
+                        && !plan.rules().isEmpty());
     }
 
     private void chargeQuery(SentQuery query) {
