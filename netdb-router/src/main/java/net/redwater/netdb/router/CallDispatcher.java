@@ -93,19 +93,19 @@ final class CallDispatcher {
 
         void start(Consumer<Consumer<T>> operation) {
             try {
-                operation.accept(result -> complete(() -> result));
+                operation.accept(result -> completeFuture(() -> result));
             } catch (RuntimeException e) {
-                complete(() -> {
+                completeFuture(() -> {
                     throw e;
                 });
             }
         }
 
         void fail(Failure failure) {
-            complete(() -> failureMapper.apply(failure));
+            completeFuture(() -> failureMapper.apply(failure));
         }
 
-        private void complete(Supplier<T> resultSupplier) {
+        private void completeFuture(Supplier<T> resultSupplier) {
             if (pendingCalls.remove(this)) {
                 var unused = future.completeAsync(resultSupplier, CallDispatcher.this::runCallback);
             }

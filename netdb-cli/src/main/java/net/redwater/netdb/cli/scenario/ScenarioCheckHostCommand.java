@@ -35,8 +35,9 @@ final class ScenarioCheckHostCommand implements Callable<Integer> {
     @Option(
             names = "--clock-allowance",
             paramLabel = "DURATION",
+            defaultValue = "100ms",
             description = "The largest difference between two hosts' clocks. Default: ${DEFAULT-VALUE}.")
-    private String clockAllowance = "100ms";
+    private Duration clockAllowance;
 
     @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the partial report.")
     private Path outputFile;
@@ -47,9 +48,8 @@ final class ScenarioCheckHostCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Scenario scenario = options.readScenario();
-        Duration allowance = Duration.ofMillis(ScenarioOptions.parseMillis("--clock-allowance", clockAllowance));
         PartialReport part = new HostRun(scenario, options.readSybilNonces(scenario), dataDirectory)
-                .checkHistory(PublishHistory.read(publishesFile), faultsFile, allowance);
+                .checkHistory(PublishHistory.read(publishesFile), faultsFile, clockAllowance);
         part.write(outputFile);
         long violationCount = part.findings().getViolationCount();
         output.printResult(

@@ -2,7 +2,7 @@ package net.redwater.netdb.cli.scenario;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import net.redwater.netdb.router.toml.Durations;
+import java.time.Duration;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import org.jspecify.annotations.Nullable;
@@ -21,21 +21,13 @@ final class ScenarioOptions {
             names = "--setup",
             paramLabel = "DURATION",
             description = "Begin the warmup after this fixed time, such as 90s.")
-    private @Nullable String setup;
+    private @Nullable Duration setup;
 
     Scenario readScenario() throws IOException {
         Scenario scenario = ScenarioFile.read(file);
         if (seed != null) {
             scenario = scenario.withSeed(seed);
         }
-        return setup == null ? scenario : scenario.withSetupMillis(parseMillis("--setup", setup));
-    }
-
-    static long parseMillis(String optionName, String text) {
-        try {
-            return Durations.parseMillis(text);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(optionName + ": " + e.getMessage(), e);
-        }
+        return setup == null ? scenario : scenario.withSetupMillis(setup.toMillis());
     }
 }

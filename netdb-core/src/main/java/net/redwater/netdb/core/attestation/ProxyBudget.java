@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.attestation;
 
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.runtime.Clock;
@@ -23,27 +24,29 @@ final class ProxyBudget {
 
     private final Clock clock;
     private final LoadControl loadControl;
-    private int pendingQueryCount;
 
-    // Each is the time until which earlier work has used up a rate.
-    private double admittedUntilMillis = Double.NEGATIVE_INFINITY;
-    private double pacedUntilMillis = Double.NEGATIVE_INFINITY;
-    private double smallBatchesUntilMillis = Double.NEGATIVE_INFINITY;
+    // Each level is the time in milliseconds that earlier work still takes at its rate.
+    private final LeakyBucket admittedWork;
+    private final LeakyBucket pacedWork;
+    private final LeakyBucket smallBatches;
+    private int pendingQueryCount;
 
     ProxyBudget(Clock clock, LoadControl loadControl) {
         this.clock = clock;
         this.loadControl = loadControl;
+        admittedWork = new LeakyBucket(1, clock.getMonotonicMillis());
+        pacedWork = new LeakyBucket(1, clock.getMonotonicMillis());
+        smallBatches = new LeakyBucket(1, clock.getMonotonicMillis());
     }
 
     /** Returns whether there is room for a query whose answer will have about {@code answerBytes}. */
     boolean acquireQuery(int answerBytes) {
-        double nowMillis = (double) clock.getMonotonicMillis();
-        if (pendingQueryCount == MAX_PENDING_QUERY_COUNT || admittedUntilMillis > nowMillis + ADMISSION_BURST_MILLIS) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (pendingQueryCount == MAX_PENDING_QUERY_COUNT || admittedWork.getLevel(nowMillis) > ADMISSION_BURST_MILLIS) {
             return false;
         }
         pendingQueryCount++;
-        admittedUntilMillis =
-                Math.max(admittedUntilMillis, nowMillis) + getUplinkMillis(answerBytes) / ADMITTED_BANDWIDTH_FRACTION;
+        admittedWork.addAmount(getUplinkMillis(answerBytes) / ADMITTED_BANDWIDTH_FRACTION, nowMillis);
         return true;
     }
 
@@ -56,20 +59,17 @@ final class ProxyBudget {
         if (queryCount >= MIN_FULL_BATCH_SIZE) {
             return true;
         }
-        double nowMillis = (double) clock.getMonotonicMillis();
-        if (smallBatchesUntilMillis > nowMillis + (SMALL_BATCH_BURST_COUNT - 1) * SMALL_BATCH_INTERVAL_MILLIS) {
-            return false;
-        }
-        smallBatchesUntilMillis = Math.max(smallBatchesUntilMillis, nowMillis) + SMALL_BATCH_INTERVAL_MILLIS;
-        return true;
+        return smallBatches.addWithinCapacity(
+                SMALL_BATCH_INTERVAL_MILLIS,
+                SMALL_BATCH_BURST_COUNT * SMALL_BATCH_INTERVAL_MILLIS,
+                clock.getMonotonicMillis());
     }
 
     /** Returns the delay after which to offer an answer, so that a batch does not queue ahead of other traffic. */
     long reserveReplyDelayMillis(int answerBytes) {
-        double nowMillis = (double) clock.getMonotonicMillis();
-        pacedUntilMillis =
-                Math.max(pacedUntilMillis, nowMillis) + getUplinkMillis(answerBytes) / PACED_BANDWIDTH_FRACTION;
-        return Math.max(0, (long) (pacedUntilMillis - nowMillis) - PACING_BURST_MILLIS);
+        long nowMillis = clock.getMonotonicMillis();
+        pacedWork.addAmount(getUplinkMillis(answerBytes) / PACED_BANDWIDTH_FRACTION, nowMillis);
+        return Math.max(0, (long) pacedWork.getLevel(nowMillis) - PACING_BURST_MILLIS);
     }
 
     private double getUplinkMillis(int answerBytes) {

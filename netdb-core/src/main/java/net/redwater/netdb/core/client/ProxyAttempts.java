@@ -95,9 +95,7 @@ final class ProxyAttempts {
         // A liar needs no attestations, so it replies first, and the last relay cannot tell.
         int replyCount = firstReplyDistrusted ? Math.min(RETRY_PROXY_COUNT, proxies.size()) : 1;
         return new Request(
-                proxies.stream()
-                        .map(proxy -> new Request.Target(proxy, payload, false))
-                        .toList(),
+                Request.Target.createAll(proxies, payload),
                 List.of(new Request.CompletionRule((1 << proxies.size()) - 1, replyCount)),
                 replyCount,
                 null,

@@ -17,7 +17,7 @@ final class Republisher {
 
     private final ClientContext context;
     private final long lifetimeMillis;
-    private @Nullable Publication publication;
+    private @Nullable PublishCycle publication;
     private Cancellable publishTimer = Cancellable.NONE;
     private Cancellable warningTimer = Cancellable.NONE;
 
@@ -29,7 +29,7 @@ final class Republisher {
     /** Replaces the publication. The warning for the record that is already saved stays scheduled. */
     void start(Consumer<Consumer<OperationResult>> publishAction, PublicationListener listener) {
         publishTimer.cancel();
-        publication = new Publication(publishAction, listener);
+        publication = new PublishCycle(publishAction, listener);
         publication.publishRecord();
     }
 
@@ -45,12 +45,12 @@ final class Republisher {
         }
     }
 
-    private final class Publication {
+    private final class PublishCycle {
         private final Consumer<Consumer<OperationResult>> publishAction;
         private final PublicationListener listener;
         private int failureCount;
 
-        Publication(Consumer<Consumer<OperationResult>> publishAction, PublicationListener listener) {
+        PublishCycle(Consumer<Consumer<OperationResult>> publishAction, PublicationListener listener) {
             this.publishAction = publishAction;
             this.listener = listener;
         }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.runtime.Clock;
 
 /** Limits the retries with which one identity answers overload to a fraction of its operations. */
@@ -14,17 +15,16 @@ final class RetryBudget {
     private static final long LAG_RETENTION_MILLIS = 30_000;
 
     private final Clock clock;
+    private final LeakyBucket recentRetries;
     private long restrictedUntilMillis = Long.MIN_VALUE;
-    private double retryCount = MAX_RETRY_COUNT;
-    private long refilledAtMillis;
 
     RetryBudget(Clock clock) {
         this.clock = clock;
-        refilledAtMillis = clock.getMonotonicMillis();
+        recentRetries = new LeakyBucket(RETRIES_PER_MILLI, clock.getMonotonicMillis());
     }
 
     void recordOperation() {
-        addRetries(RETRIES_PER_OPERATION);
+        recentRetries.addAmount(-RETRIES_PER_OPERATION, clock.getMonotonicMillis());
     }
 
     /** Records that this router's thread is behind with its work. */
@@ -41,17 +41,6 @@ final class RetryBudget {
     }
 
     boolean acquireRetry() {
-        long nowMillis = clock.getMonotonicMillis();
-        addRetries((double) (nowMillis - refilledAtMillis) * RETRIES_PER_MILLI);
-        refilledAtMillis = nowMillis;
-        if (retryCount < 1) {
-            return false;
-        }
-        retryCount--;
-        return true;
-    }
-
-    private void addRetries(double count) {
-        retryCount = Math.min(MAX_RETRY_COUNT, retryCount + count);
+        return recentRetries.addWithinCapacity(1, MAX_RETRY_COUNT, clock.getMonotonicMillis());
     }
 }

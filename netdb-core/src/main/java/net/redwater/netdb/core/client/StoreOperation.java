@@ -93,9 +93,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 attempt.index() == 0 ? FIRST_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
                 Math.min(roundTripMillis, StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis));
         return new Request(
-                targets.stream()
-                        .map(member -> new Request.Target(member, payload, false))
-                        .toList(),
+                Request.Target.createAll(targets, payload),
                 scheduler.getResponseCount() >= 2
                         ? List.of()
                         : CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),

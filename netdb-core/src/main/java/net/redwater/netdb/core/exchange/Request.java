@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.routing.Contact;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,14 @@ public record Request(
     }
 
     /** A floodfill and its plaintext query. A {@code spare} is asked only if other targets are late or refuse. */
-    public record Target(Contact floodfill, byte[] payload, boolean spare) {}
+    public record Target(Contact floodfill, byte[] payload, boolean spare) {
+        /** Returns a target with {@code payload} for each of {@code floodfills}. None is a spare. */
+        public static List<Target> createAll(List<Contact> floodfills, byte[] payload) {
+            List<Target> targets = new ArrayList<>(floodfills.size());
+            floodfills.forEach(floodfill -> targets.add(new Target(floodfill, payload, false)));
+            return targets;
+        }
+    }
 
     /** Holds once {@code replyCount} of the targets in {@code targetMask} (bit i is target i) reply without refusing. */
     public record CompletionRule(int targetMask, int replyCount) {}

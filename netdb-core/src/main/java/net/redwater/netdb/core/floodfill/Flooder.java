@@ -54,9 +54,7 @@ final class Flooder {
             return;
         }
         byte[] payload = query.encode(RequestType.FLOOD);
-        List<Request.Target> targets = peers.stream()
-                .map(peer -> new Request.Target(peer, payload, false))
-                .toList();
+        List<Request.Target> targets = Request.Target.createAll(peers, payload);
         channel.send(new Request(targets, List.of(), 0, record.getBytes(), true, TIMEOUT_MILLIS), response -> {
             List<Contact> remainingPeers = new ArrayList<>(peers);
             for (Response.Reply reply : response.replies()) {

@@ -41,9 +41,9 @@ final class AdmissionControl {
         if (probedMemberIds.contains(announcement.memberId())) {
             return AdmissionVerdict.PROBING;
         }
-        AdmissionVerdict verdict = evaluate(announcement, source);
+        AdmissionVerdict verdict = evaluateAnnouncement(announcement, source);
         if (verdict == AdmissionVerdict.PROBING) {
-            probe(announcement, source);
+            probeAnnouncer(announcement, source);
         } else if (verdict != AdmissionVerdict.ADMITTED) {
             context.incrementCounter(
                     "membership_refused_announcements", "Announcements that were invalid or over a limit.");
@@ -51,8 +51,8 @@ final class AdmissionControl {
         return verdict;
     }
 
-    private AdmissionVerdict evaluate(Announcement announcement, @Nullable Endpoint source) {
-        AdmissionVerdict verdict = policy.evaluate(announcement.member());
+    private AdmissionVerdict evaluateAnnouncement(Announcement announcement, @Nullable Endpoint source) {
+        AdmissionVerdict verdict = policy.evaluateMember(announcement.member());
         if (verdict != AdmissionVerdict.PROBING) {
             return verdict;
         }
@@ -83,7 +83,7 @@ final class AdmissionControl {
                 : first.equals(second);
     }
 
-    private void probe(Announcement announcement, @Nullable Endpoint source) {
+    private void probeAnnouncer(Announcement announcement, @Nullable Endpoint source) {
         probedMemberIds.add(announcement.memberId());
         if (source != null) {
             directSources.add(source);

@@ -22,7 +22,7 @@ final class AdmissionPolicy {
     }
 
     /** Returns the final verdict on {@code member}, or {@code PROBING} if it depends on a signature and a probe. */
-    AdmissionVerdict evaluate(Member member) {
+    AdmissionVerdict evaluateMember(Member member) {
         Member listed = local.getRoster().findMember(member.getPosition());
         Member candidate = candidates.findMember(member.getPosition());
         if (member.equals(candidate) || (candidate == null && member.equals(listed))) {
@@ -60,15 +60,15 @@ final class AdmissionPolicy {
     private boolean isActivationValid(long activationMillis, long probationEndMillis) {
         long wallMillis = context.getWallMillis();
         long latestMillis = Math.max(
-                Schedule.roundUpToSlot(probationEndMillis),
-                Schedule.getEarliestActivationMillis(wallMillis + getToleranceMillis()));
-        return activationMillis == Schedule.roundDownToSlot(activationMillis)
+                SlotSchedule.roundUpToSlot(probationEndMillis),
+                SlotSchedule.getEarliestActivationMillis(wallMillis + getToleranceMillis()));
+        return activationMillis == SlotSchedule.roundDownToSlot(activationMillis)
                 && activationMillis >= Math.max(probationEndMillis, wallMillis)
                 && activationMillis <= latestMillis;
     }
 
     private long getToleranceMillis() {
-        return context.getParameters().maxClockSkewMillis() + 4 * Schedule.GOSSIP_MILLIS;
+        return context.getParameters().maxClockSkewMillis() + 4 * SlotSchedule.GOSSIP_MILLIS;
     }
 
     private static boolean hasOtherKey(@Nullable Member known, Member member) {

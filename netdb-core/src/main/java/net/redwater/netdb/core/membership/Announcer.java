@@ -45,11 +45,11 @@ final class Announcer {
         return admitted;
     }
 
-    void announce() {
+    void sendAnnouncement() {
         List<Contact> peers =
                 PeerSample.draw(context, local.getTable(), PEER_COUNT).peers();
         pendingWork = peers.isEmpty()
-                ? context.schedule(MAX_RETRY_MILLIS, this::announce)
+                ? context.schedule(MAX_RETRY_MILLIS, this::sendAnnouncement)
                 : context.sendToAll(peers, payload, peers.size(), TIMEOUT_MILLIS, this::handleResponse);
     }
 
@@ -64,7 +64,7 @@ final class Announcer {
             ageRefusalListener.run();
             return;
         }
-        pendingWork = context.schedule(admitted ? RECHECK_MILLIS : retryMillis, this::announce);
+        pendingWork = context.schedule(admitted ? RECHECK_MILLIS : retryMillis, this::sendAnnouncement);
         retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
     }
 

@@ -14,10 +14,10 @@ final class CandidateRegistry {
     private static final int MAX_COUNT_PER_PREFIX = 8;
 
     /** How long an admission is gossiped, and the least time between two announcements of one router. */
-    private static final long GOSSIP_DURATION_MILLIS = 2 * Schedule.GOSSIP_MILLIS;
+    private static final long GOSSIP_DURATION_MILLIS = 2 * SlotSchedule.GOSSIP_MILLIS;
 
     private static final long MAX_LISTING_SILENCE_MILLIS = 60_000;
-    private static final long LISTING_PROBE_LEAD_MILLIS = 2 * Schedule.SLOT_MILLIS;
+    private static final long LISTING_PROBE_LEAD_MILLIS = 2 * SlotSchedule.SLOT_MILLIS;
     private static final long ROUTINE_PROBE_INTERVAL_MILLIS =
             Duration.ofMinutes(30).toMillis();
     private static final int MAX_ROUTINE_FAILURE_COUNT = 3;
@@ -135,7 +135,7 @@ final class CandidateRegistry {
     }
 
     /** Drops the candidates that are listed or long silent, and probes those that are due. Runs once per slot. */
-    void review(Roster roster, long slotMillis) {
+    void reviewCandidates(Roster roster, long slotMillis) {
         long nowMillis = context.getMonotonicMillis();
         List<Candidate> dueCandidates = new ArrayList<>();
         for (Iterator<Candidate> iterator = byPosition.values().iterator(); iterator.hasNext(); ) {
@@ -170,7 +170,7 @@ final class CandidateRegistry {
     private boolean isListable(Candidate candidate, Roster roster, long slotMillis) {
         Member member = candidate.getMember();
         return !candidate.listed
-                && member.activationMillis() - Schedule.LISTING_LEAD_MILLIS <= slotMillis
+                && member.activationMillis() - SlotSchedule.LISTING_LEAD_MILLIS <= slotMillis
                 && (slotMillis <= member.activationMillis() || member.hasSameTimes(roster.findMember(member.getKey())));
     }
 

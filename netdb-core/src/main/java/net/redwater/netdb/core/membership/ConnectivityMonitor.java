@@ -141,7 +141,7 @@ final class ConnectivityMonitor {
             return;
         }
         boolean eager = recoveryProbeCount < EAGER_PROBE_COUNT;
-        List<Contact> peers = context.sample(silentPeers, eager ? 2 : 1);
+        List<Contact> peers = context.drawSample(silentPeers, eager ? 2 : 1);
         recoveryProbeCount += peers.size();
         prober.probe(peers, 1, replies -> {
             if (isolated && !replies.isEmpty() && (eager || hasCensusIntervalPassed(recoveryCensusMillis))) {

@@ -92,7 +92,7 @@ final class DepartureTracker {
     /** Sends the probes that are due. The frequent final probes are sent only if {@code removalAllowed}. */
     void probeSuspects(boolean removalAllowed) {
         long nowMillis = context.getMonotonicMillis();
-        long nextSlotMillis = context.getSlotClockMillis() + Schedule.SLOT_MILLIS;
+        long nextSlotMillis = context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
         suspects.values()
                 .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
         List<Suspect> dueSuspects = new ArrayList<>();
@@ -124,7 +124,7 @@ final class DepartureTracker {
     List<Member> getDueMembers(long slotMillis, long connectedSinceMillis) {
         long nowMillis = context.getMonotonicMillis();
         long silentCount = suspects.values().stream().filter(Suspect::isSilent).count();
-        long extraMillis = silentCount / SILENT_COUNT_PER_EXTRA_SLOT * Schedule.SLOT_MILLIS;
+        long extraMillis = silentCount / SILENT_COUNT_PER_EXTRA_SLOT * SlotSchedule.SLOT_MILLIS;
         return findMembers(suspect -> suspect.removalSlotMillis + extraMillis <= slotMillis
                 && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
                 && nowMillis - suspect.lastFailureMillis <= MAX_EVIDENCE_AGE_MILLIS);
@@ -147,7 +147,7 @@ final class DepartureTracker {
     private long getRemovalSlotMillis(long marginMillis) {
         long delayMillis = REMOVAL_DELAY_MILLIS
                 + Math.min(marginMillis, context.getParameters().maxClockSkewMillis());
-        return Schedule.roundUpToSlot(context.getSlotClockMillis() + delayMillis);
+        return SlotSchedule.roundUpToSlot(context.getSlotClockMillis() + delayMillis);
     }
 
     private void addSuspect(long position, long removalSlotMillis) {

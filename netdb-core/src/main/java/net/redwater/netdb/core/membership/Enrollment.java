@@ -92,7 +92,7 @@ final class Enrollment {
                 stopAnnouncing();
             } else if (announcer == null) {
                 announcer = new Announcer(context, local, desired, this::restartProbation);
-                announcer.announce();
+                announcer.sendAnnouncement();
             }
         }
     }
@@ -100,10 +100,10 @@ final class Enrollment {
     /** Postpones the activation if it has passed, or if too little time is left for everyone to learn of it (R8). */
     private Member scheduleActivation(Member member) {
         long nowMillis = context.getSlotClockMillis();
-        long noticeMillis = announcer != null && announcer.isAdmitted() ? 0 : Schedule.LISTING_LEAD_MILLIS;
+        long noticeMillis = announcer != null && announcer.isAdmitted() ? 0 : SlotSchedule.LISTING_LEAD_MILLIS;
         return member.activationMillis() > nowMillis + noticeMillis
                 ? member
-                : new Member(member.floodfill(), Schedule.getEarliestActivationMillis(nowMillis));
+                : new Member(member.floodfill(), SlotSchedule.getEarliestActivationMillis(nowMillis));
     }
 
     private Member createEntry() {
@@ -112,10 +112,10 @@ final class Enrollment {
                 : entry.getContact();
         long wallMillis = context.getWallMillis();
         long probationEndMillis =
-                Schedule.roundUpToSlot(wallMillis + context.getParameters().probationMillis());
+                SlotSchedule.roundUpToSlot(wallMillis + context.getParameters().probationMillis());
         return new Member(
                 new Floodfill(contact, wallMillis),
-                Math.max(probationEndMillis, Schedule.getEarliestActivationMillis(context.getSlotClockMillis())));
+                Math.max(probationEndMillis, SlotSchedule.getEarliestActivationMillis(context.getSlotClockMillis())));
     }
 
     private void restartProbation() {

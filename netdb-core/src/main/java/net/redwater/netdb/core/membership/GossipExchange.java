@@ -61,8 +61,8 @@ final class GossipExchange {
 
     void handleGossipRequest(IncomingRequest request) {
         Gossip share = new Gossip(
-                context.sample(gossip.memberIds(), Gossip.MAX_ITEM_COUNT),
-                context.sample(gossip.departures(), Gossip.MAX_ITEM_COUNT));
+                context.drawSample(gossip.memberIds(), Gossip.MAX_ITEM_COUNT),
+                context.drawSample(gossip.departures(), Gossip.MAX_ITEM_COUNT));
         request.reply(MembershipMessage.EMPTY_PAYLOAD, share.encode());
     }
 

@@ -40,7 +40,7 @@ final class Heartbeat {
             return;
         }
         long sendWallMillis = context.getWallMillis();
-        Cancellable escalation = context.schedule(ESCALATION_DELAY_MILLIS, this::escalate);
+        Cancellable escalation = context.schedule(ESCALATION_DELAY_MILLIS, this::escalateProbing);
         prober.probeEach(peers, Function.identity(), (peer, reply) -> {
             if (reply != null) {
                 escalation.cancel();
@@ -51,7 +51,7 @@ final class Heartbeat {
         });
     }
 
-    private void escalate() {
+    private void escalateProbing() {
         PeerSample sample = PeerSample.draw(context, local.getTable(), ESCALATION_PEER_COUNT);
         if (connectivity.isIsolated() || sample.peers().isEmpty()) {
             return;

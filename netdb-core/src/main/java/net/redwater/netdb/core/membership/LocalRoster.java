@@ -51,7 +51,7 @@ final class LocalRoster {
                 .forEach(roster -> initialize(roster, Origin.DISK));
         // Otherwise floodfills that restart before the first change would vote for the founders alone.
         if (origin == Origin.IMPORT && getRoster().findMember(context.getOwnPosition()) != null) {
-            save();
+            saveRoster();
         }
     }
 
@@ -122,12 +122,12 @@ final class LocalRoster {
         context.schedule(delayMillis, () -> {
             saveScheduled = false;
             if (origin != Origin.PARTIAL_IMPORT) {
-                save();
+                saveRoster();
             }
         });
     }
 
-    private void save() {
+    private void saveRoster() {
         store.put(MembershipStore.RowKind.ROSTER, 0, getRoster().encode());
     }
 }

@@ -1,12 +1,9 @@
 package net.redwater.netdb.core.membership;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
@@ -73,8 +70,7 @@ record MembershipContext(
     /** Sends one payload to 1 to 32 {@code peers}, and responds once {@code replyCount} of them have replied. */
     Cancellable sendToAll(
             List<Contact> peers, byte[] payload, int replyCount, int timeoutMillis, Consumer<Response> callback) {
-        List<Request.Target> targets = new ArrayList<>(peers.size());
-        peers.forEach(peer -> targets.add(new Request.Target(peer, payload, false)));
+        List<Request.Target> targets = Request.Target.createAll(peers, payload);
         List<Request.CompletionRule> rules = replyCount >= peers.size()
                 ? List.of()
                 : List.of(new Request.CompletionRule(-1 >>> (Integer.SIZE - peers.size()), replyCount));
@@ -109,16 +105,7 @@ record MembershipContext(
     }
 
     /** Returns up to {@code count} distinct random elements, in time proportional to {@code count}. */
-    <T> List<T> sample(List<T> elements, int count) {
-        RandomGenerator random = environment.random();
-        // A Fisher-Yates shuffle that stores only the indexes it has displaced.
-        Map<Integer, Integer> displaced = new HashMap<>();
-        List<T> sample = new ArrayList<>();
-        for (int index = 0; index < Math.min(count, elements.size()); index++) {
-            int chosenIndex = random.nextInt(index, elements.size());
-            sample.add(elements.get(displaced.getOrDefault(chosenIndex, chosenIndex)));
-            displaced.put(chosenIndex, displaced.getOrDefault(index, index));
-        }
-        return sample;
+    <T> List<T> drawSample(List<T> elements, int count) {
+        return RandomSelection.selectElements(environment.random(), elements, count);
     }
 }

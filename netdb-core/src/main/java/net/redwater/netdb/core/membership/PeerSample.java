@@ -26,7 +26,7 @@ record PeerSample(List<Contact> peers, boolean includesSelf) {
             MembershipContext context, List<T> elements, Function<T, Contact> toContact, int peerCount) {
         List<Contact> peers = new ArrayList<>(peerCount);
         boolean drewSelf = false;
-        for (T element : context.sample(elements, peerCount + 1)) {
+        for (T element : context.drawSample(elements, peerCount + 1)) {
             Contact contact = toContact.apply(element);
             if (contact.getPosition() == context.getOwnPosition()) {
                 drewSelf = true;

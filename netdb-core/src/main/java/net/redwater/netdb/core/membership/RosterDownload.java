@@ -61,7 +61,7 @@ final class RosterDownload {
     /** Appends the remaining parts of the manifest from one voter, and starts over with the next voter on failure. */
     private void fetchManifest(int voterIndex, ByteWriter manifest) {
         if (voterIndex == ballot.voters().size()) {
-            finish(null);
+            finishDownload(null);
             return;
         }
         byte[] payload = MembershipMessage.GET_MANIFEST
@@ -106,7 +106,8 @@ final class RosterDownload {
         if (pendingPageCount == 0) {
             ByteWriter writer = new ByteWriter();
             pages.values().forEach(writer::writeBytes);
-            finish(context.decodeOrNull(() -> context.cache().decodeRoster(context.getCrypto(), writer.toByteArray())));
+            finishDownload(context.decodeOrNull(
+                    () -> context.cache().decodeRoster(context.getCrypto(), writer.toByteArray())));
         }
     }
 
@@ -127,7 +128,7 @@ final class RosterDownload {
             } else if (attemptIndex + 1 < MAX_PAGE_ATTEMPTS) {
                 fetchPage(pageDigest, sequenceNumber, attemptIndex + 1);
             } else {
-                finish(null);
+                finishDownload(null);
             }
         });
     }
@@ -136,7 +137,7 @@ final class RosterDownload {
         return Digest.compute(context.getCrypto(), bytes).equals(expected);
     }
 
-    private void finish(@Nullable Roster roster) {
+    private void finishDownload(@Nullable Roster roster) {
         finished = true;
         callback.accept(roster);
     }

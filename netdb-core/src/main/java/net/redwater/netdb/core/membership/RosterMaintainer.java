@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Candidates do it too, so that on becoming established they know first-hand the age of everyone who came after them.
  */
 final class RosterMaintainer {
-    private static final long LOST_SIDE_POLL_INTERVAL_MILLIS = 6 * Schedule.SLOT_MILLIS;
+    private static final long LOST_SIDE_POLL_INTERVAL_MILLIS = 6 * SlotSchedule.SLOT_MILLIS;
 
     private final MembershipContext context;
     private final LocalRoster local;
@@ -125,7 +125,7 @@ final class RosterMaintainer {
         return change.position() == context.getOwnPosition()
                 || (member != null
                         && member.activationMillis() > slotMillis
-                        && member.activationMillis() <= slotMillis + Schedule.LISTING_LEAD_MILLIS);
+                        && member.activationMillis() <= slotMillis + SlotSchedule.LISTING_LEAD_MILLIS);
     }
 
     private void handleTick() {
@@ -139,9 +139,9 @@ final class RosterMaintainer {
                 .count();
         guard.update(table.size(), silentCount, connectivity.isIsolated());
         departures.probeSuspects(guard.isOpen());
-        long currentSlotMillis = Schedule.roundDownToSlot(context.getSlotClockMillis());
+        long currentSlotMillis = SlotSchedule.roundDownToSlot(context.getSlotClockMillis());
         // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
-        if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - Schedule.SLOT_MILLIS) {
+        if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - SlotSchedule.SLOT_MILLIS) {
             slotMillis = currentSlotMillis;
             handleSlot();
         }
@@ -165,7 +165,7 @@ final class RosterMaintainer {
         if (!changes.isEmpty()) {
             applyDelta(RosterDelta.of(changes));
         }
-        candidates.review(local.getRoster(), slotMillis);
+        candidates.reviewCandidates(local.getRoster(), slotMillis);
         if (lastingLoss != null && slotMillis % LOST_SIDE_POLL_INTERVAL_MILLIS == 0) {
             lastingLoss.pollLargerSide(local, delta -> {
                 lastingLoss = null;

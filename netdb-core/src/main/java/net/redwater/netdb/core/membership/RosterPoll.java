@@ -75,7 +75,7 @@ final class RosterPoll {
 
     void start(PeerSample sample, Requirement requirement, int timeoutMillis) {
         if (sample.peers().isEmpty()) {
-            request = context.schedule(0, () -> finish(null));
+            request = context.schedule(0, () -> finishPoll(null));
             return;
         }
         ByteWriter payload = MembershipMessage.POLL.createWriter().writeU8(bases.size());
@@ -113,7 +113,7 @@ final class RosterPoll {
             case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
         };
         if (!sufficient) {
-            finish(null);
+            finishPoll(null);
             return;
         }
         // Peers that return from a partition must not outvote the others; nor may a few liars decide alone by claiming
@@ -124,7 +124,7 @@ final class RosterPoll {
                 .forEach(received -> tally.addVote(received.reply().floodfill(), received.vote()));
         unknownBallots.addAll(tally.getUnknownBallots());
         // The first download runs alone, because it brings most pages of the others.
-        decide(1);
+        advanceDownloads(1);
     }
 
     private List<ReceivedVote> decodeVotes(Response response) {
@@ -154,7 +154,7 @@ final class RosterPoll {
     }
 
     /** Downloads unknown rosters until the remaining ones cannot change much. */
-    private void decide(int maxDownloadCount) {
+    private void advanceDownloads(int maxDownloadCount) {
         VoteTally.Outcome outcome = tally.countVotes();
         if (outcome != null
                 && isLarge(
@@ -162,7 +162,7 @@ final class RosterPoll {
             outcome = null;
         }
         if ((outcome != null && outcome.conclusive()) || (unknownBallots.isEmpty() && downloads.isEmpty())) {
-            finish(outcome);
+            finishPoll(outcome);
             return;
         }
         while (downloads.size() < maxDownloadCount && !unknownBallots.isEmpty()) {
@@ -177,7 +177,7 @@ final class RosterPoll {
                     if (roster != null) {
                         tally.addRoster(roster);
                     }
-                    decide(MAX_CONCURRENT_DOWNLOADS);
+                    advanceDownloads(MAX_CONCURRENT_DOWNLOADS);
                 });
         downloads.put(ballot, download);
         download.start();
@@ -188,7 +188,7 @@ final class RosterPoll {
         return changeCount > Math.max(bases.get(0).size(), acceptedCount) / LARGE_CHANGE_DIVISOR;
     }
 
-    private void finish(VoteTally.@Nullable Outcome outcome) {
+    private void finishPoll(VoteTally.@Nullable Outcome outcome) {
         downloads.values().forEach(RosterDownload::cancel);
         RosterDelta delta = outcome == null ? null : outcome.accepted();
         boolean large = delta != null && isLarge(delta.changes().size(), 0);

@@ -44,7 +44,7 @@ public final class Share {
             // Borrowed bytes are no debt: the reservation must be usable at once when other classes return.
             reservation.limitLevel(burstBytes * Math.max(borrowPressure, FairAdmission.TARGET_PRESSURE));
         }
-        return Math.min(borrowPressure, reservation.getLevelBytes(nowMillis) / burstBytes);
+        return Math.min(borrowPressure, reservation.getLevel(nowMillis) / burstBytes);
     }
 
     /** Returns whether the share is at the pressure at which it refuses its heaviest users. */
@@ -75,7 +75,7 @@ public final class Share {
 
     void chargeBytes(long key, long sourceId, double byteCount) {
         long nowMillis = getNowMillis();
-        reservation.addBytes(byteCount, nowMillis);
+        reservation.addAmount(byteCount, nowMillis);
         if (fairAdmission != null) {
             fairAdmission.recordUsage(key, sourceId, byteCount, nowMillis);
         }

@@ -43,33 +43,33 @@ final class Uplink implements Transport {
     public void send(Endpoint destination, byte[] datagram) {
         long nowMillis = clock.getMonotonicMillis();
         int wireBytes = destination.getWireBytes(datagram.length);
-        if (sentBytes.getLevelBytes(nowMillis) + wireBytes > MAX_BACKLOG_MILLIS * bytesPerMilli) {
+        if (sentBytes.getLevel(nowMillis) + wireBytes > MAX_BACKLOG_MILLIS * bytesPerMilli) {
             droppedCounter.increment();
             return;
         }
-        sentBytes.addBytes(wireBytes, nowMillis);
+        sentBytes.addAmount(wireBytes, nowMillis);
         if (datagram[0] != DatagramType.ATTACHMENT.getCode() && datagram[0] != DatagramType.UPLOAD.getCode()) {
-            committedBytes.addBytes(wireBytes, nowMillis);
+            committedBytes.addAmount(wireBytes, nowMillis);
         }
         transport.send(destination, datagram);
     }
 
     void commitBlob(double byteCount, long nowMillis) {
-        committedBytes.addBytes(byteCount, nowMillis);
+        committedBytes.addAmount(byteCount, nowMillis);
     }
 
     double getBacklogMillis(long nowMillis) {
         return Math.max(
-                committedBytes.getLevelBytes(nowMillis) / bytesPerMilli,
-                sentBytes.getLevelBytes(nowMillis) / bytesPerMilli - BURST_ALLOWANCE_MILLIS);
+                committedBytes.getLevel(nowMillis) / bytesPerMilli,
+                sentBytes.getLevel(nowMillis) / bytesPerMilli - BURST_ALLOWANCE_MILLIS);
     }
 
     double getQueueDelayMillis(long nowMillis) {
-        return Math.max(committedBytes.getLevelBytes(nowMillis), sentBytes.getLevelBytes(nowMillis)) / bytesPerMilli;
+        return Math.max(committedBytes.getLevel(nowMillis), sentBytes.getLevel(nowMillis)) / bytesPerMilli;
     }
 
     boolean isSaturated(long nowMillis) {
-        return sentBytes.getLevelBytes(nowMillis) > SATURATED_BACKLOG_MILLIS * bytesPerMilli;
+        return sentBytes.getLevel(nowMillis) > SATURATED_BACKLOG_MILLIS * bytesPerMilli;
     }
 
     double getBytesPerMilli() {

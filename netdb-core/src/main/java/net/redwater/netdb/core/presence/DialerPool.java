@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Environment;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.presence;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -39,9 +40,7 @@ record PresenceContext(
 
     /** Sends {@code payload} to each of {@code routers}, and waits for all replies or the round-trip timeout. */
     void queryAll(List<Contact> routers, byte[] payload, Consumer<Response> callback) {
-        List<Request.Target> targets = routers.stream()
-                .map(router -> new Request.Target(router, payload, false))
-                .toList();
+        List<Request.Target> targets = Request.Target.createAll(routers, payload);
         channel.send(new Request(targets, List.of(), 0, null, false, ROUND_TRIP_TIMEOUT_MILLIS), callback);
     }
 

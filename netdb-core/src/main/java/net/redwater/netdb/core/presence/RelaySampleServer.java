@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -61,7 +62,7 @@ final class RelaySampleServer {
             return;
         }
         ByteWriter sample = new ByteWriter();
-        for (RelayRecord relay : RandomSelection.selectElements(random, relays, recordCount, unused -> true)) {
+        for (RelayRecord relay : RandomSelection.selectElements(random, relays, recordCount)) {
             sample.writeSizedBytes(relay.signedRecord().getBytes());
         }
         request.reply(encodeReply(true), sample.toByteArray());

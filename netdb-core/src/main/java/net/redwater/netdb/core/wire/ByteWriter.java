@@ -44,7 +44,7 @@ public final class ByteWriter {
     }
 
     public ByteWriter writeBytes(byte[] bytes, int offset, int byteCount) {
-        reserve(byteCount);
+        ensureCapacity(byteCount);
         System.arraycopy(bytes, offset, buffer, length, byteCount);
         length += byteCount;
         return this;
@@ -68,14 +68,14 @@ public final class ByteWriter {
         if (byteCount < Long.BYTES && value >>> (byteCount * Byte.SIZE) != 0) {
             throw new IllegalArgumentException("value " + value + " does not fit in " + byteCount + " unsigned bytes");
         }
-        reserve(byteCount);
+        ensureCapacity(byteCount);
         for (int shift = (byteCount - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
             buffer[length++] = (byte) (value >>> shift);
         }
         return this;
     }
 
-    private void reserve(int byteCount) {
+    private void ensureCapacity(int byteCount) {
         if (length + byteCount > buffer.length) {
             buffer = Arrays.copyOf(buffer, Math.max(length + byteCount, 2 * buffer.length));
         }

@@ -66,7 +66,7 @@ class HostileMembershipTest {
     @Test
     void liveRouterCanNeitherBackdateItsAgeNorSkipProbation() {
         long nowMillis = cluster.getWallMillis();
-        long activationMillis = Schedule.getEarliestActivationMillis(nowMillis);
+        long activationMillis = SlotSchedule.getEarliestActivationMillis(nowMillis);
         MembershipRouter backdater = cluster.getRouter(10);
         MembershipRouter skipper = cluster.getRouter(11);
 
@@ -153,7 +153,8 @@ class HostileMembershipTest {
                 cluster.getWallMillis() - (index % 3 == 1 ? Duration.ofDays(400).toMillis() : 0);
         Endpoint endpoint =
                 index % 3 == 2 ? founders.get(index % 7).contact().endpoint() : Endpoint.ofIpv4(index << 12, 1);
-        long activationMillis = Schedule.roundUpToSlot(cluster.getWallMillis() + MembershipCluster.PROBATION_MILLIS);
+        long activationMillis =
+                SlotSchedule.roundUpToSlot(cluster.getWallMillis() + MembershipCluster.PROBATION_MILLIS);
         return createAnnouncePayload(
                 identity, new Member(new Floodfill(Contact.of(identity, endpoint), optInMillis), activationMillis));
     }

@@ -26,7 +26,8 @@ import net.redwater.netdb.core.wire.Endpoint;
 final class MembershipCluster {
     static final long PROBATION_MILLIS = 150_000;
     static final long ESTABLISHMENT_MILLIS = PROBATION_MILLIS + 15_000;
-    static final long RETURN_MILLIS = Schedule.GOSSIP_MILLIS + Schedule.LISTING_LEAD_MILLIS + Schedule.SLOT_MILLIS;
+    static final long RETURN_MILLIS =
+            SlotSchedule.GOSSIP_MILLIS + SlotSchedule.LISTING_LEAD_MILLIS + SlotSchedule.SLOT_MILLIS;
     static final long LIFETIME_MILLIS = 300_000;
     static final NetworkParameters PARAMETERS =
             new NetworkParameters(7, PROBATION_MILLIS, LIFETIME_MILLIS, LIFETIME_MILLIS, 40_000, true);

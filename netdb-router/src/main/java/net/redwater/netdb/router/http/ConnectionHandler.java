@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Dispatches the requests of one connection concurrently, and writes their responses in the order of the requests. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
     private static final int MAX_PIPELINED_REQUESTS = 16;
 
     private final RouteTable routes;
@@ -53,7 +53,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
             return;
         }
         if (!(cause instanceof IOException || cause instanceof PrematureChannelClosureException)) {
-            LOGGER.error("HTTP connection failed", cause);
+            LOG.error("HTTP connection failed", cause);
         }
         context.close();
     }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** Maps requests to handlers, and their exceptions to responses. Paths are never logged: they contain addresses. */
 final class RouteTable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RouteTable.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
 
     /** Handles one method on one path. An {@link IllegalArgumentException} reports bad input. */
     interface Handler {
@@ -103,7 +103,7 @@ final class RouteTable {
         if (failure instanceof IllegalArgumentException) {
             return new ApiException(HttpResponseStatus.BAD_REQUEST, String.valueOf(failure.getMessage())).toResponse();
         }
-        LOGGER.error("HTTP request failed", failure);
+        LOG.error("HTTP request failed", failure);
         return new ApiException(HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; see the router's log")
                 .toResponse();
     }

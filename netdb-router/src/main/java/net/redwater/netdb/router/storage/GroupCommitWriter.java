@@ -44,7 +44,7 @@ final class GroupCommitWriter {
 
     /** Queues {@code write}, or fails it at once if the queue is full or closed. Never waits for the disk. */
     void submit(Write write) {
-        if (!offer(write)) {
+        if (!offerWrite(write)) {
             write.completionHandler().accept(false);
         }
     }
@@ -63,7 +63,7 @@ final class GroupCommitWriter {
         termination.join();
     }
 
-    private synchronized boolean offer(Write write) {
+    private synchronized boolean offerWrite(Write write) {
         if (closed || queuedBytes >= maxQueuedBytes) {
             return false;
         }

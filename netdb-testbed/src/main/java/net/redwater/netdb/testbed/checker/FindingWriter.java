@@ -24,7 +24,7 @@ final class FindingWriter {
 
     /** {@code publish} is the one that {@code operation} was compared with, if any. */
     void addOperation(FindingKind kind, String problem, Operation operation, @Nullable Operation publish) {
-        add(kind, 1, operation.startMicros(), () -> {
+        addFinding(kind, 1, operation.startMicros(), () -> {
             Neighborhood neighborhood =
                     truth.getKeyHistory(operation.key()).getNeighborhoodAt(operation.getStartWallTimeMillis());
             return problem + " for " + operation.key() + ": " + formatOperation(operation)
@@ -34,7 +34,7 @@ final class FindingWriter {
     }
 
     void addSnapshot(FindingKind kind, String problem, HeldVersion held, Operation publish) {
-        add(
+        addFinding(
                 kind,
                 1,
                 held.timeMicros(),
@@ -46,7 +46,7 @@ final class FindingWriter {
     }
 
     void addLeak(int routerIndex, Leak leak) {
-        add(
+        addFinding(
                 FindingKind.ANONYMITY,
                 leak.count(),
                 leak.firstTimeMicros(),
@@ -58,7 +58,7 @@ final class FindingWriter {
         return String.format(Locale.ROOT, "%.3f s", report.measurement().toSeconds(timeMicros));
     }
 
-    private void add(FindingKind kind, long count, long timeMicros, Supplier<String> description) {
+    private void addFinding(FindingKind kind, long count, long timeMicros, Supplier<String> description) {
         report.findings().add(kind, count, report.measurement().toSeconds(timeMicros), description);
     }
 

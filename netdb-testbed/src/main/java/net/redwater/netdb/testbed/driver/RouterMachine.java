@@ -164,7 +164,8 @@ final class RouterMachine {
         Interceptors interceptors = context.customizer.createInterceptors(index, environment);
         RouterIdentity identity = plan.deriveRouterIdentity(index);
         if (misbehavior != null) {
-            interceptors = misbehavior.install(environment, plan.getNetwork().parameters(), identity, interceptors);
+            interceptors = misbehavior.decorateInterceptors(
+                    environment, plan.getNetwork().parameters(), identity, interceptors);
         }
         RouterNode node = new RouterNode(
                 environment,

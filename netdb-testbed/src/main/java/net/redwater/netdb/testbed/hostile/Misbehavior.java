@@ -49,7 +49,7 @@ public final class Misbehavior {
     }
 
     /** Returns the interceptors for a new node, which apply the floodfill mode on top of {@code delegate}. */
-    public Interceptors install(
+    public Interceptors decorateInterceptors(
             Environment environment, NetworkParameters parameters, RouterIdentity identity, Interceptors delegate) {
         HostileFloodfill floodfill = new HostileFloodfill(environment, parameters, identity, random);
         return new Interceptors() {

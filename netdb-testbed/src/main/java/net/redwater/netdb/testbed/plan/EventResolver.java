@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.router.toml.Durations;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.plan.PlannedRouter.Origin;
@@ -162,7 +163,8 @@ final class EventResolver {
         BitSet serviceIndexes = new BitSet();
         event.targetRanks().forEach(rank -> serviceIndexes.set(rank - 1));
         int count = Selection.applyPercent(event.percent(), serviceCount);
-        RandomStream.drawSample(IntStream.range(0, serviceCount).boxed().toList(), count, random)
+        RandomSelection.selectElements(
+                        random, IntStream.range(0, serviceCount).boxed().toList(), count)
                 .forEach(serviceIndexes::set);
         retirements.add(new Group(event.interval(), serviceIndexes));
     }
@@ -184,7 +186,7 @@ final class EventResolver {
         Stream<PlannedRouter> ordered = selection.closestToRank() > 0
                 ? locator.sortByDistance(members, selection.closestToRank(), millis).stream()
                         .sorted(Comparator.comparing(router -> isCandidate(router, millis)))
-                : RandomStream.drawSample(members, members.size(), random).stream()
+                : RandomSelection.selectElements(random, members, members.size()).stream()
                         .sorted(Comparator.comparing(router -> population.hasFault(
                                 router, fault -> fault.interval().contains(millis))));
         return ordered.limit(count).toList();

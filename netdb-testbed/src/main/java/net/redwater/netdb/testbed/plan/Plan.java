@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -178,7 +179,7 @@ public final class Plan {
             return initialTable;
         }
         RandomGenerator random = RandomStream.KNOWN_FLOODFILLS.createGenerator(scenario, routerIndex);
-        return FloodfillTable.of(RandomStream.drawSample(initialTable.getFloodfills(), count, random));
+        return FloodfillTable.of(RandomSelection.selectElements(random, initialTable.getFloodfills(), count));
     }
 
     /** Returns the Sybils that arrive established, by the scenario time of their arrival. */

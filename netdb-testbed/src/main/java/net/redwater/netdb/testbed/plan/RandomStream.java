@@ -1,10 +1,6 @@
 package net.redwater.netdb.testbed.plan;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import net.redwater.netdb.testbed.network.SeedMixer;
 import net.redwater.netdb.testbed.scenario.Scenario;
 
@@ -23,14 +19,5 @@ public enum RandomStream {
     public SplittableRandom createGenerator(Scenario scenario, long index) {
         return new SplittableRandom(
                 SeedMixer.deriveSeed(SeedMixer.deriveSeed(scenario.seed(), name().hashCode()), index));
-    }
-
-    /** Returns {@code count} elements of {@code population}, chosen uniformly and in random order. */
-    static <T> List<T> drawSample(List<T> population, int count, RandomGenerator random) {
-        List<T> elements = new ArrayList<>(population);
-        for (int index = 0; index < count; index++) {
-            Collections.swap(elements, index, random.nextInt(index, elements.size()));
-        }
-        return elements.subList(0, count);
     }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.testbed.scenario.Scenario;
 
 /** Assigns services in turn to the initial routers that stay honest and never fail for good, so that they stay alive. */
@@ -21,8 +22,8 @@ final class ServiceHosts {
                         router, fault -> fault.isHostile() || fault.interval().isPermanent()))
                 .toList();
         List<PlannedRouter> candidates = reliableRouters.isEmpty() ? initialRouters : reliableRouters;
-        hosts = RandomStream.drawSample(
-                candidates, candidates.size(), RandomStream.SERVICE_HOSTS.createGenerator(scenario, 0));
+        hosts = RandomSelection.selectElements(
+                RandomStream.SERVICE_HOSTS.createGenerator(scenario, 0), candidates, candidates.size());
         for (int index = 0; index < hosts.size(); index++) {
             firstServiceIndexByRouter.put(hosts.get(index).index(), index);
         }

@@ -119,7 +119,7 @@ public final class SimulatedRouter {
                 index,
                 misbehavior.decorateEnvironment(new Environment(
                         process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics)));
-        Interceptors interceptors = misbehavior.install(
+        Interceptors interceptors = misbehavior.decorateInterceptors(
                 environment,
                 network.getDefinition().parameters(),
                 identity,

@@ -4,7 +4,7 @@ package net.redwater.netdb.core.membership;
  * The times at which rosters change. Changes are batched in slots of wall time, so that all floodfills pass through the
  * same few rosters whatever the order in which gossip reaches them.
  */
-final class Schedule {
+final class SlotSchedule {
     static final long SLOT_MILLIS = 10_000;
 
     /** How long before its activation a floodfill is listed: a poll interval, and 30 s for clocks that are fast (R8). */
@@ -13,7 +13,7 @@ final class Schedule {
     /** The time allowed for an announcement to reach every floodfill. */
     static final long GOSSIP_MILLIS = 15_000;
 
-    private Schedule() {}
+    private SlotSchedule() {}
 
     static long roundUpToSlot(long wallMillis) {
         return roundDownToSlot(wallMillis + SLOT_MILLIS - 1);
