@@ -27,7 +27,9 @@ class RepublishingTest {
             @Override
             public void handleResult(PublishResult result) {
                 if (result instanceof PublishResult.Saved saved) {
-                    savedResults.add(saved);
+                    // Events arrive in order, so this discards exactly the warnings about earlier versions.
+warnings.clear();
+savedResults.add(saved);
                 }
             }
 
@@ -43,7 +45,7 @@ class RepublishingTest {
             PublishResult.Saved first = savedResults.take();
             PublishResult.Saved second = savedResults.take();
             assertThat(second.version()).isGreaterThan(first.version());
-            warnings.clear();
+            
 
             network.getFounders().forEach(Router::close);
 
