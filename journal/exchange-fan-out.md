@@ -38,7 +38,7 @@ not so in the tail: no round trip exceeds 200 ms, yet the p99 is 244 ms without 
 wait for the hedge delay, which is the likely cause of the p99 of 390 ms. Pulling from two replicas would address the
 loss for about 790 more bytes. [lookup-options.md](lookup-options.md) measures it, and a cheaper remedy.
 
-## Details that came from review
+## Holes found by rereading the code
 
 - Targets share an ephemeral key, and the Noise key depends only on the two key pairs. A floodfill that announces a copy
   of another's encryption key can cause two messages under one Poly1305 key, which would let a relay forge a query under

@@ -28,8 +28,8 @@ class RepublishingTest {
             public void handleResult(PublishResult result) {
                 if (result instanceof PublishResult.Saved saved) {
                     // Events arrive in order, so this discards exactly the warnings about earlier versions.
-warnings.clear();
-savedResults.add(saved);
+                    warnings.clear();
+                    savedResults.add(saved);
                 }
             }
 
@@ -45,7 +45,6 @@ savedResults.add(saved);
             PublishResult.Saved first = savedResults.take();
             PublishResult.Saved second = savedResults.take();
             assertThat(second.version()).isGreaterThan(first.version());
-            
 
             network.getFounders().forEach(Router::close);
 

@@ -15,7 +15,7 @@ public record ReadinessProbe(ApiClient api, @Nullable RecordKey peerKey) {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final long POLL_INTERVAL_MILLIS = 100;
 
-    /** Polls the router. {@code abortCheck} runs after each failed attempt, and throws if waiting is futile. */
+    /** Polls the router. {@code abortCheck} runs after each failed attempt, and throws to abort the wait. */
     public void waitUntilReady(Runnable abortCheck) throws InterruptedException {
         long startNanos = System.nanoTime();
         for (Optional<String> problem = findProblem(); problem.isPresent(); problem = findProblem()) {

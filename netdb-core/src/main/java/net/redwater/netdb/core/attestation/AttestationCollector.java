@@ -16,7 +16,7 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /**
- * Collects the attestations of one batch. It verifies them and their record, or one hostile replica could spoil the
+ * Collects the attestations of one batch. It verifies them and their record, or one hostile replica could invalidate the
  * batch for every client. Whether they suffice is for each client to decide.
  */
 final class AttestationCollector {

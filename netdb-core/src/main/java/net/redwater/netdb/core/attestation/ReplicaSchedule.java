@@ -85,7 +85,7 @@ final class ReplicaSchedule {
     void recordFailure(Contact replica, long nowMillis) {
         Entry entry = getEntry(replica);
         entry.avoidedUntilMillis = nowMillis + FAILURE_RETENTION_MILLIS;
-        // A swamped replica cannot state a longer interval.
+        // An overloaded replica cannot state a longer interval.
         entry.intervalMillis = BatchWindow.clampMillis(2L * entry.intervalMillis);
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when, and through which tunnel, an operation sends each attempt: first, hedged, or as a retry. */
 final class AttemptScheduler {
-    /** When an operation settles for what it has. This leaves time to save a version within the 10 s limit. */
+    /** When an operation finishes with the replies so far. This leaves time to save a version within the 10 s limit. */
     static final long OPERATION_TIMEOUT_MILLIS = 9300;
 
     private static final long POLL_INTERVAL_MILLIS = 100;

@@ -181,8 +181,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
         claimants.values().forEach(members -> quorums.add(new Quorum(members, 1)));
         int attachmentLimit = selectAttachmentLimit(groups, claimants.size());
-        // Useless replies can satisfy the rules, so later attempts wait for every target, which reveals the silent
-        // ones.
+        // Useless replies can satisfy the rules, so later attempts wait for every target, which also reveals silence.
         boolean awaitsAll = rolledBack || scheduler.getResponseCount() >= 2;
         return createQueries(
                 attempt,

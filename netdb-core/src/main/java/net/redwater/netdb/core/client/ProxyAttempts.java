@@ -136,7 +136,7 @@ final class ProxyAttempts {
             return; // Every floodfill is a replica.
         }
         referred |= states.areReferring(groups);
-        // Swamped replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
+        // Overloaded replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
         // from a senior, or Sybils could add three attempts to every lookup.
         boolean failed = response.timedOut()
                 || attempt.index() > 0

@@ -19,7 +19,7 @@ final class ReplicaState {
     private boolean missedOnTwoPaths;
     private long missSpanMillis;
 
-    /** Records that {@code attempt} waited in vain for this replica's reply, or for the record that it claims. */
+    /** Records that {@code attempt} timed out waiting for this replica's reply, or for the record that it claims. */
     void recordMiss(Attempt attempt) {
         missCount++;
         if (firstMiss == null) {
@@ -63,7 +63,7 @@ final class ReplicaState {
         return isBusy() || reply instanceof DirectoryReply.NotReady;
     }
 
-    /** Returns whether the reply suggests asking proxies. A replica that is swamped can afford no more than BUSY. */
+    /** Returns whether the reply suggests asking proxies. An overloaded replica has bandwidth only for BUSY. */
     boolean isReferring() {
         return isBusy() || (reply instanceof DirectoryReply.Answer answer && answer.referral());
     }

@@ -123,7 +123,7 @@ final class CatchUp {
         }
         boolean hasGroupQuorum =
                 hasGroupQuorum(groups.closest(), isReconciled) || hasGroupQuorum(groups.senior(), isReconciled);
-        // If the former replicas are gone for good, a record that was saved here since then must still be served.
+        // If the former replicas have left permanently, a record that was saved here since then must still be served.
         boolean usable = restAreSilent
                 ? hasGroupQuorum || holdsRecord || answerCount >= ReplicaGroups.MIN_REPLICA_COUNT
                 : hasGroupQuorum && isOverdue();

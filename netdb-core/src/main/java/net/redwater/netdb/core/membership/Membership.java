@@ -119,11 +119,8 @@ public final class Membership implements MembershipView, RequestHandler {
         return new MembershipStatus(
                 state,
                 state == FloodfillState.CANDIDATE ? getProbationLeftMillis() : 0,
-                getTable().size(),
                 getCandidatePositions(),
-                context.clockOffsets().getMedianMillis(),
-                isReady(),
-                isIsolated());
+                context.clockOffsets().getMedianMillis());
     }
 
     /** Returns the state in {@link #getStatus()} without the cost of the other fields. */

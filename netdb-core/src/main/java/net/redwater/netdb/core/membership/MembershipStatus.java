@@ -15,8 +15,6 @@ import java.util.OptionalLong;
 public record MembershipStatus(
         FloodfillState state,
         long probationLeftMillis,
-        int floodfillCount,
+
         List<Long> candidatePositions,
-        OptionalLong clockOffsetMillis,
-        boolean ready,
-        boolean isolated) {}
+        OptionalLong clockOffsetMillis) {}

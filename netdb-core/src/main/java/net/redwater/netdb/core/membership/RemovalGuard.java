@@ -35,7 +35,7 @@ final class RemovalGuard {
         if (!open) {
             closedMillis = nowMillis;
         }
-        // A floodfill that is alone, or nearly so, has no network to carry on with.
+        // Fewer than MIN_TABLE_SIZE floodfills in contact cannot form a table.
         boolean viable = tableSize - silentCount >= MIN_TABLE_SIZE
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
         if (open || !viable) {
@@ -54,7 +54,7 @@ final class RemovalGuard {
 
     /**
      * Returns whether removals have been blocked for longer than any record lives. The unreachable floodfills then hold
-     * nothing that was saved before the loss, and the survivors may carry on without them.
+     * nothing that was saved before the loss, and the reachable ones may remove them.
      */
     boolean isLossLasting() {
         return context.getMonotonicMillis() - lossStartMillis

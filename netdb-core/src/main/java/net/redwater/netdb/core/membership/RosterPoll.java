@@ -23,7 +23,7 @@ final class RosterPoll {
     enum Requirement {
         /** Votes from most of the sample. Stale ones count, or a network could never start. */
         MAJORITY,
-        /** That, or three fresh votes: most members of an old table may be gone for good. */
+        /** That, or three fresh votes: most members of an old table may have left permanently. */
         MAJORITY_OR_THREE_FRESH,
         /**
          * Votes from more than a third of the sample, or three fresh ones. For a router that is still fresh: with a third on

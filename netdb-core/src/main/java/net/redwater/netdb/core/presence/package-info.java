@@ -1,4 +1,4 @@
-/** A router's own place in the network: its reachability, its role, its record and its sample of relays. */
+/** A router's view of itself: its reachability, its role, its record and its sample of relays. */
 @NullMarked
 package net.redwater.netdb.core.presence;
 

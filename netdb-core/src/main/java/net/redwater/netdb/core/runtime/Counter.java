@@ -15,10 +15,6 @@ public final class Counter {
         value++;
     }
 
-    public void add(long amount) {
-        value += amount;
-    }
-
     public String getName() {
         return name;
     }

@@ -16,7 +16,7 @@ public interface Scheduler {
 
     /**
      * Returns whether this thread is behind with its work. Replies then look lost although they are only queued, and
-     * hedges and rebuilds would keep it behind for good; see journal/processor-overload.md.
+     * hedges and rebuilds would keep it behind indefinitely; see journal/processor-overload.md.
      */
     default boolean isOverloaded() {
         return getLagMillis() > MAX_LAG_MILLIS;

@@ -25,7 +25,7 @@ public interface Storage {
         void handleCompletion(boolean durable);
     }
 
-    /** Passes every key and value of {@code table} to {@code visitor}. Blocks, so it is called only during startup. */
+    /** Passes every key and value of {@code table} to {@code visitor}. Blocks, so it is called only when a router or its floodfill role starts. */
     void load(Table table, BiConsumer<byte[], byte[]> visitor);
 
     void put(Table table, byte[] key, byte[] value, WriteCallback callback);

@@ -60,8 +60,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public List<Tunnel> getTunnels() {
         List<OriginTunnel> tunnels = ranking.getTunnels();
-        // A hedge prefers a disjoint tunnel to a better-ranked one, so suspect tunnels are offered only as a last
-        // resort.
+        // A hedge prefers a disjoint tunnel to a better-ranked one, so suspect ones are offered only as a last resort.
         if (!tunnels.isEmpty() && tunnels.get(0).getHealth() != TunnelHealth.SUSPECT) {
             tunnels.removeIf(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT);
         }

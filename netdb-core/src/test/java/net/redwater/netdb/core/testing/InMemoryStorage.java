@@ -12,20 +12,16 @@ import net.redwater.netdb.core.runtime.Storage;
 
 /** A disk whose writes become durable, in order, after an fsync delay. */
 public final class InMemoryStorage implements Storage {
+    private static final long FSYNC_MILLIS = 1;
+
     private final VirtualScheduler scheduler;
     private final Map<Table, Map<byte[], byte[]>> durableTables = new EnumMap<>(Table.class);
     private final Queue<Cancellable> pendingWrites = new ArrayDeque<>();
-    private long fsyncDelayMillis = 1;
     private long lastCompletionMillis;
     private boolean failing;
 
     public InMemoryStorage(VirtualScheduler scheduler) {
         this.scheduler = scheduler;
-    }
-
-    /** Sets the delay of later writes; the default is 1 ms. */
-    public void setFsyncDelayMillis(long fsyncDelayMillis) {
-        this.fsyncDelayMillis = fsyncDelayMillis;
     }
 
     /** While {@code failing} is true, writes complete unsuccessfully and change nothing. */
@@ -66,7 +62,7 @@ public final class InMemoryStorage implements Storage {
 
     private void enqueueWrite(Runnable write, WriteCallback callback) {
         long nowMillis = scheduler.getMonotonicMillis();
-        lastCompletionMillis = Math.max(lastCompletionMillis, nowMillis + fsyncDelayMillis);
+        lastCompletionMillis = Math.max(lastCompletionMillis, nowMillis + FSYNC_MILLIS);
         pendingWrites.add(scheduler.schedule(lastCompletionMillis - nowMillis, () -> {
             pendingWrites.remove();
             if (!failing) {

@@ -7,7 +7,7 @@ import net.redwater.netdb.testbed.scenario.DiskState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The combined effect of a router's faults at one time. Deriving it afresh, instead of applying and undoing each fault,
+ * The combined effect of a router's faults at one time. Recomputing it, instead of applying and undoing each fault,
  * handles faults that overlap and a host process that restarts in mid-run.
  *
  * @param diskIndex the number of crashes so far that have replaced the disk

@@ -108,8 +108,7 @@ final class RouterMachine {
     void importFloodfills(List<Floodfill> floodfills) {
         Instance current = instance;
         if (current != null) {
-            // In the past on every clock, and equal on all routers: a new router adopts only entries that most agree
-            // on.
+            // In the past on every clock, and equal on all routers: a new router adopts only entries with a majority.
             long activationMillis =
                     Plan.START_MILLIS - context.plan.getScenario().network().clockSkewMillis();
             current.process()

@@ -6,7 +6,7 @@ public enum TrafficCounter {
     TOTAL_BYTES,
     /** Cells, builds and acknowledgements on the links of tunnels; their content is not observable. */
     TUNNEL_BYTES,
-    /** Lookups between last relays and floodfills. */
+    /** Lookups between last relays and floodfills, and the requests to and from proxies. */
     LOOKUP_BYTES,
     /** Stores between publishers or their last relays and floodfills. */
     STORE_BYTES,

@@ -14,7 +14,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.socket.HostLayout;
 
 /**
- * The hosts of a run, as seen from the one at {@code localIndex}. Routers are dealt out in turn, and a host's routers
+ * The hosts of a run, as seen from the one at {@code localIndex}. Routers are assigned round-robin, and a host's routers
  * listen on consecutive ports.
  *
  * @param firstEndpoints the address of each host, with the port of its first router

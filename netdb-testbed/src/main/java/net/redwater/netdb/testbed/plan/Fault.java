@@ -35,12 +35,12 @@ public record Fault(
         return mode != null;
     }
 
-    /** Returns whether the router leaves the network for good. */
+    /** Returns whether the router leaves the network permanently. */
     public boolean isDeparture() {
         return kind == Kind.CRASH && interval.isPermanent();
     }
 
-    /** Returns whether the router issues no lookups meanwhile. A partitioned router is unaware, so it carries on. */
+    /** Returns whether the router issues no lookups meanwhile. A partitioned router is unaware, so it continues. */
     public boolean suspendsLookups() {
         return kind != Kind.PARTITION;
     }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.testbed.scenario.Scenario;
 
-/** Assigns services in turn to the initial routers that stay honest and never fail for good, so that they stay alive. */
+/** Assigns services round-robin to the initial routers that stay honest and never fail permanently, so that they stay alive. */
 final class ServiceHosts {
     private final int serviceCount;
     private final List<PlannedRouter> hosts;

@@ -80,17 +80,10 @@ final class LimitedNetwork implements NodeCustomizer {
     @Override
     public Environment customizeEnvironment(int routerIndex, Environment host) {
         Transport transport = (destination, datagram) -> {
-            sentBytesByRouter.merge(routerIndex, datagram.length + 28L, Long::sum);
+            sentBytesByRouter.merge(routerIndex, (long) destination.getWireBytes(datagram.length), Long::sum);
             host.transport().send(destination, datagram);
         };
-        return new Environment(
-                host.clock(),
-                host.scheduler(),
-                host.random(),
-                host.crypto(),
-                transport,
-                new FaultyStorage(host),
-                host.metrics());
+        return host.withTransport(transport).withStorage(new FaultyStorage(host));
     }
 
     @Override

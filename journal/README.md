@@ -1,0 +1,49 @@
+# Journal
+
+One page per design decision: the problem, the options with their numbers, and what failed. Figures date from the time of
+each decision; [docs](../docs) has the current ones.
+
+## Directory
+
+- [The publisher counts confirmations itself](publisher-counts-confirmations.md)
+- [Catch-up is decided per key](catch-up-per-key.md)
+- [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
+- [How a record is flooded](flooding.md)
+- [Rotating routing keys without a peak](rotation.md)
+- [Sybils next to a key](sybil-defenses.md)
+
+## Overload
+
+- [Admission under overload](overload-admission.md)
+- [Batched attestation](batched-attestation.md)
+
+## Membership and presence
+
+- [Agreeing on the floodfill table](membership-agreement.md)
+- [Detecting isolation](isolation-detection.md)
+- [Spreading tunnels over all relays from the first second](relay-sampling.md)
+- [Testing reachability with one socket and no reflection](reachability-test.md)
+
+## Tunnels
+
+- [Cell sizes](tunnel-cells.md)
+- [Repairing loss per link, or on a second tunnel](tunnel-retransmission.md)
+- [Failing over without learning from lookups](tunnel-failover.md)
+
+## Router and command
+
+- [Timers and sockets](event-loop.md)
+- [Local storage](local-storage.md)
+- [Configuration files](configuration-files.md)
+- [The HTTP API and the devnet](http-api-and-devnet.md)
+- [JVM options of the launcher](launcher.md)
+
+## Testing
+
+- [One driver for sockets, the simulator and many hosts](scenario-driver.md)
+- [Starting thousands of routers on one host](setup-pacing.md)
+- [A parallel simulator with one result per seed](simulator.md)
+- [Histories that fit in memory and cross 1,000 hosts](history-format.md)
+- [What the history checker may know](history-checker.md)
+- [What random scenarios found](random-scenarios.md)
+- [Fuzzing the parsers and a running network](fuzzing.md)
