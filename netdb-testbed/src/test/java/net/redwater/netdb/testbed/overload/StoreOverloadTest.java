@@ -74,6 +74,10 @@ class StoreOverloadTest {
         LimitedNetwork fixture = new LimitedNetwork(8, NodeOptions.UNLIMITED_BANDWIDTH, SMALL_RECORD_LIMIT);
         ServiceIdentity victim = fixture.publishService();
         SimulatedRouter replica = fixture.floodfills.get(0);
+        // A publish ends on a quorum, which need not include this replica.
+        fixture.network.runUntil(
+                () -> replica.getNode().getStoredRecords().containsKey(getRoutingKey(fixture, victim)),
+                StoreQuery.ATTEMPT_MILLIS);
         int heldCount = replica.getNode().getStoredRecords().size();
         replica.crash();
         StoreFlood flood = fillRecordStores(fixture);
