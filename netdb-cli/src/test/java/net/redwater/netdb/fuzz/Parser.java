@@ -81,7 +81,7 @@ record Parser(Method method, Class<? extends Exception> documentedException, byt
             case "ByteReader" -> new ByteReader(input);
             case "String" -> new String(input, StandardCharsets.UTF_8);
             case "CryptoSuite" -> CRYPTO;
-            case "Endpoint" -> Endpoint.ofIpv4(0x7f000001, 7650);
+            case "Endpoint" -> Endpoint.ofLoopback(7650);
             case "long" -> Plan.START_MILLIS;
             default -> throw new AssertionError("no argument for parameter type " + type);
         };

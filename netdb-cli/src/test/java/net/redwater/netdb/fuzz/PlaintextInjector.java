@@ -1,5 +1,6 @@
 package net.redwater.netdb.fuzz;
 
+import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import net.redwater.netdb.core.crypto.CryptoSuite;
@@ -10,29 +11,19 @@ import net.redwater.netdb.core.runtime.Environment;
  * and record bodies are authentic but malformed.
  */
 final class PlaintextInjector extends Injector {
-    private static final int PLAINTEXT_PARAMETER_INDEX = 3;
 
     @Override
     public Environment customizeEnvironment(int routerIndex, Environment environment) {
         if (routerIndex != FAULTY_ROUTER_INDEX) {
             return environment;
         }
-        InvocationHandler handler = (proxy, method, arguments) -> {
-            if (method.getName().equals("seal") && getMutator().readInt(2) == 1) {
-                arguments[PLAINTEXT_PARAMETER_INDEX] =
-                        getMutator().mutateMessage((byte[]) arguments[PLAINTEXT_PARAMETER_INDEX]);
-            }
-            return method.invoke(environment.crypto(), arguments);
-        };
-        CryptoSuite crypto = (CryptoSuite)
-                Proxy.newProxyInstance(CryptoSuite.class.getClassLoader(), new Class<?>[] {CryptoSuite.class}, handler);
-        return new Environment(
-                environment.clock(),
-                environment.scheduler(),
-                environment.random(),
-                crypto,
-                createTruncatingTransport(environment),
-                environment.storage(),
-                environment.metrics());
+        CryptoSuite crypto = new ForwardingCryptoSuite(environment.crypto()) {
+@Override
+public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
+byte[] edited = getMutator().readInt(2) == 1 ? getMutator().mutateMessage(plaintext) : plaintext;
+return super.seal(key, nonce, associatedData, edited);
+}
+};
+return environment.withCrypto(crypto).withTransport(createTruncatingTransport(environment));
     }
 }

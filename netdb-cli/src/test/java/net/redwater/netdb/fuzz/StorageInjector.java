@@ -1,5 +1,6 @@
 package net.redwater.netdb.fuzz;
 
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import java.util.function.BiConsumer;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
@@ -9,7 +10,7 @@ final class StorageInjector extends Injector {
     @Override
     public Environment customizeEnvironment(int routerIndex, Environment environment) {
         Storage disk = environment.storage();
-        Storage storage = new Storage() {
+        Storage storage = new ForwardingStorage(disk) {
             @Override
             public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
                 Mutator mutator = getMutator();
@@ -20,23 +21,8 @@ final class StorageInjector extends Injector {
                                 mutator.readInt(2) == 1 ? mutator.mutateMessage(value) : value));
             }
 
-            @Override
-            public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
-                disk.put(table, key, value, callback);
-            }
 
-            @Override
-            public void delete(Table table, byte[] key) {
-                disk.delete(table, key);
-            }
         };
-        return new Environment(
-                environment.clock(),
-                environment.scheduler(),
-                environment.random(),
-                environment.crypto(),
-                environment.transport(),
-                storage,
-                environment.metrics());
+        return environment.withStorage(storage);
     }
 }

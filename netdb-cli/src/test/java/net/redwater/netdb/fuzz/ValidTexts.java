@@ -67,6 +67,6 @@ final class ValidTexts {
     private static String formatContact(int index) {
         byte[] seed = ByteBuffer.allocate(Identity.SEED_BYTES).putInt(index).array();
         return ContactText.format(Contact.of(
-                RouterIdentity.derive(new StandardCryptoSuite(), seed), Endpoint.ofIpv4(0x7f000001, 7650 + index)));
+                RouterIdentity.derive(new StandardCryptoSuite(), seed), Endpoint.ofLoopback(7650 + index)));
     }
 }

@@ -52,21 +52,13 @@ public final class VirtualProcess implements Clock, Scheduler {
 
     /** Returns {@code disk} with callbacks that wait while the process is paused, and never run after it is killed. */
     public Storage mountDisk(Storage disk) {
-        return new Storage() {
-            @Override
-            public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
-                disk.load(table, visitor);
-            }
+        return new ForwardingStorage(disk) {
 
             @Override
             public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
                 disk.put(table, key, value, durable -> runTask(() -> callback.handleCompletion(durable)));
             }
 
-            @Override
-            public void delete(Table table, byte[] key) {
-                disk.delete(table, key);
-            }
         };
     }
 

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.checker;
 
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -34,7 +35,7 @@ enum Defect implements NodeCustomizer {
     ACK_BEFORE_FSYNC {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment environment) {
-            return replaceStorage(environment, new ForwardingStorage(environment.storage()) {
+            return environment.withStorage( new ForwardingStorage(environment.storage()) {
                 @Override
                 public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
                     environment.scheduler().schedule(0, () -> callback.handleCompletion(true));
@@ -73,7 +74,7 @@ enum Defect implements NodeCustomizer {
     NO_VERSION_MEMORY {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment environment) {
-            return replaceStorage(environment, new ForwardingStorage(environment.storage()) {
+            return environment.withStorage( new ForwardingStorage(environment.storage()) {
                 @Override
                 public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
                     if (table != Table.VERSIONS) {
@@ -128,30 +129,5 @@ enum Defect implements NodeCustomizer {
         };
     }
 
-    private static Environment replaceStorage(Environment environment, Storage storage) {
-        return environment.withStorage(storage);
-    }
 
-    private static class ForwardingStorage implements Storage {
-        private final Storage delegate;
-
-        ForwardingStorage(Storage delegate) {
-            this.delegate = delegate;
-        }
-
-        @Override
-        public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
-            delegate.load(table, visitor);
-        }
-
-        @Override
-        public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
-            delegate.put(table, key, value, callback);
-        }
-
-        @Override
-        public void delete(Table table, byte[] key) {
-            delegate.delete(table, key);
-        }
-    }
 }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.overload;
 
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -146,17 +147,14 @@ final class LimitedNetwork implements NodeCustomizer {
         }
     }
 
-    private final class FaultyStorage implements Storage {
+    private final class FaultyStorage extends ForwardingStorage {
         private final Environment host;
 
         FaultyStorage(Environment host) {
+super(host.storage());
             this.host = host;
         }
 
-        @Override
-        public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
-            host.storage().load(table, visitor);
-        }
 
         @Override
         public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
@@ -169,9 +167,5 @@ final class LimitedNetwork implements NodeCustomizer {
             }
         }
 
-        @Override
-        public void delete(Table table, byte[] key) {
-            host.storage().delete(table, key);
-        }
     }
 }
