@@ -89,3 +89,4 @@ new clients only, or arriving in one step, was not measured.
 `LookupOverloadTest` at 10 times the capacity fell to 82% of the peak throughput with `f00d021`, where it requires 90%. Its
 8 floodfills have no proxies and shed nothing, so the only difference that we found is the number of random values drawn.
 It passes since `ff0ae7b`, which remembers no hot keys in such a network, but its margin probably depends on the seed.
+[The cause](overload-admission.md#retries-fetched-records-for-nothing) was found later.

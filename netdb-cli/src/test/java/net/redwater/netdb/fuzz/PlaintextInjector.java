@@ -1,9 +1,7 @@
 package net.redwater.netdb.fuzz;
 
-import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import net.redwater.netdb.core.runtime.Environment;
 
 /**
@@ -18,12 +16,12 @@ final class PlaintextInjector extends Injector {
             return environment;
         }
         CryptoSuite crypto = new ForwardingCryptoSuite(environment.crypto()) {
-@Override
-public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
-byte[] edited = getMutator().readInt(2) == 1 ? getMutator().mutateMessage(plaintext) : plaintext;
-return super.seal(key, nonce, associatedData, edited);
-}
-};
-return environment.withCrypto(crypto).withTransport(createTruncatingTransport(environment));
+            @Override
+            public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
+                byte[] edited = getMutator().readInt(2) == 1 ? getMutator().mutateMessage(plaintext) : plaintext;
+                return super.seal(key, nonce, associatedData, edited);
+            }
+        };
+        return environment.withCrypto(crypto).withTransport(createTruncatingTransport(environment));
     }
 }

@@ -1,9 +1,9 @@
 package net.redwater.netdb.fuzz;
 
-import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import java.util.function.BiConsumer;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
 
 /** Edits the keys and values that a restarting router loads from its disk. */
 final class StorageInjector extends Injector {
@@ -20,8 +20,6 @@ final class StorageInjector extends Injector {
                                 mutator.readInt(8) == 1 ? mutator.mutateMessage(key) : key,
                                 mutator.readInt(2) == 1 ? mutator.mutateMessage(value) : value));
             }
-
-
         };
         return environment.withStorage(storage);
     }

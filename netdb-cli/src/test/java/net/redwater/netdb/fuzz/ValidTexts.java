@@ -66,7 +66,7 @@ final class ValidTexts {
 
     private static String formatContact(int index) {
         byte[] seed = ByteBuffer.allocate(Identity.SEED_BYTES).putInt(index).array();
-        return ContactText.format(Contact.of(
-                RouterIdentity.derive(new StandardCryptoSuite(), seed), Endpoint.ofLoopback(7650 + index)));
+        return ContactText.format(
+                Contact.of(RouterIdentity.derive(new StandardCryptoSuite(), seed), Endpoint.ofLoopback(7650 + index)));
     }
 }

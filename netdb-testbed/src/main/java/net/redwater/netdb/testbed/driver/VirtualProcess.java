@@ -2,7 +2,6 @@ package net.redwater.netdb.testbed.driver;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Scheduler;
@@ -58,7 +57,6 @@ public final class VirtualProcess implements Clock, Scheduler {
             public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
                 disk.put(table, key, value, durable -> runTask(() -> callback.handleCompletion(durable)));
             }
-
         };
     }
 

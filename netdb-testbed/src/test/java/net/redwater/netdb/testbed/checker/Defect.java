@@ -1,6 +1,5 @@
 package net.redwater.netdb.testbed.checker;
 
-import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -12,10 +11,10 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.history.DecoratedTunnelPool;
 import net.redwater.netdb.testbed.hostile.ForwardingRequest;
@@ -35,7 +34,7 @@ enum Defect implements NodeCustomizer {
     ACK_BEFORE_FSYNC {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment environment) {
-            return environment.withStorage( new ForwardingStorage(environment.storage()) {
+            return environment.withStorage(new ForwardingStorage(environment.storage()) {
                 @Override
                 public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
                     environment.scheduler().schedule(0, () -> callback.handleCompletion(true));
@@ -74,7 +73,7 @@ enum Defect implements NodeCustomizer {
     NO_VERSION_MEMORY {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment environment) {
-            return environment.withStorage( new ForwardingStorage(environment.storage()) {
+            return environment.withStorage(new ForwardingStorage(environment.storage()) {
                 @Override
                 public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
                     if (table != Table.VERSIONS) {
@@ -128,6 +127,4 @@ enum Defect implements NodeCustomizer {
             }
         };
     }
-
-
 }

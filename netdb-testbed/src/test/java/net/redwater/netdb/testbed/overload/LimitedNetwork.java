@@ -1,13 +1,11 @@
 package net.redwater.netdb.testbed.overload;
 
-import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.client.OperationResult;
@@ -17,9 +15,9 @@ import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
@@ -151,10 +149,9 @@ final class LimitedNetwork implements NodeCustomizer {
         private final Environment host;
 
         FaultyStorage(Environment host) {
-super(host.storage());
+            super(host.storage());
             this.host = host;
         }
-
 
         @Override
         public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
@@ -166,6 +163,5 @@ super(host.storage());
                 write.run();
             }
         }
-
     }
 }
