@@ -90,6 +90,24 @@ class ExplorationRegressionTest {
                 .allMatch(roundTripMillis -> roundTripMillis < 1000);
     }
 
+    @Test
+    void pauseDuringABuildDoesNotInflateTheRoundTripEstimate() {
+        List<TunnelPool> pools = new ArrayList<>();
+        SimulatedNetwork network =
+                SimulatedNetwork.builder().customizer(collectPools(pools)).start();
+        SimulatedRouter router = network.getRouter(20);
+        pools.clear();
+        router.getNode().createClient("second");
+        network.advanceTime(1);
+
+        router.setPaused(true);
+        network.advanceTime(4000);
+        router.setPaused(false);
+        network.advanceTime(1);
+
+        assertThat(pools.get(0).getTunnels()).hasSize(4).allMatch(tunnel -> tunnel.getRoundTripMillis() <= 2500);
+    }
+
     private static NodeCustomizer collectPools(List<TunnelPool> pools) {
         return new NodeCustomizer() {
             @Override
