@@ -5,7 +5,7 @@ at a load average of 9 to 36, at low priority, so they are pessimistic.
 
 | Target | Result |
 |---|---|
-| A floodfill within 128 MiB | Met on JDK 17 with 123 MiB in 10 minutes; **missed** on JDK 25 with 129 MiB in 5 |
+| A floodfill within 128 MiB | Not shown: 123 MiB on JDK 17 after 10 minutes, and still growing; **missed** on JDK 25 with 129 MiB in 5 |
 | A new router's first answer within 5 s | Met: at most 3.3 s in the simulator, plus at most 1.3 s for the process |
 | Idle traffic of 1 KB/s | Met: 94 bytes/s sent, 100 received |
 | 10% of routers crash: no failed lookup | Met on 4 seeds |
@@ -58,9 +58,9 @@ its real share. It relays no tunnels. No query or store failed.
 | Resident MiB, one run per row | 60 s | 240 s | Last sample | Peak |
 |---|---|---|---|---|
 | JDK 17 | 115 | 120 | 121 at 300 s | 121 |
-| JDK 17 | 117 | 118 | 123 at 480 s | 123 |
+| JDK 17 | 117 | 118 | 123 at 600 s | 123 |
 | JDK 25 | 122 | 128 | 129 at 300 s | **129** |
-| JDK 25, `-Xms12m -Xmn4m` and `MALLOC_MMAP_THRESHOLD_=32000` | 114 | 124 | 124 at 240 s | 124 |
+| JDK 25, `-Xms12m -Xmn4m` and `MALLOC_MMAP_THRESHOLD_=32000` | 114 | 124 | 128 at 300 s | 128 |
 
 The launcher then had `-Xms16m -Xmn8m`. `smaps` puts nearly all of the growth in the Java heap, probably promoted garbage that
 awaits a full collection. These runs are too short to show a steady state.
