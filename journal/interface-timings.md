@@ -5,7 +5,7 @@ at a load average of 9 to 36, at low priority, so they are pessimistic.
 
 | Target | Result |
 |---|---|
-| A floodfill within 128 MiB | Not shown: 123 MiB on JDK 17 after 10 minutes, and still growing; **missed** on JDK 25 with 129 MiB in 5 |
+| A floodfill within 128 MiB | Met on JDK 17 with 123 MiB, constant from minute 8 to 10; **missed** on JDK 25 with 129 MiB after 5 minutes |
 | A new router's first answer within 5 s | Met: at most 3.3 s in the simulator, plus at most 1.3 s for the process |
 | Idle traffic of 1 KB/s | Met: 94 bytes/s sent, 100 received |
 | 10% of routers crash: no failed lookup | Met on 4 seeds |
