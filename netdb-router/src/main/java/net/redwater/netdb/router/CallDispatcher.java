@@ -94,9 +94,9 @@ final class CallDispatcher {
         void start(Consumer<Consumer<T>> operation) {
             try {
                 operation.accept(result -> completeFuture(() -> result));
-            } catch (RuntimeException e) {
+            } catch (RuntimeException exception) {
                 completeFuture(() -> {
-                    throw e;
+                    throw exception;
                 });
             }
         }

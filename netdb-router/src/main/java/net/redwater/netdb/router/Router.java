@@ -109,9 +109,10 @@ public final class Router implements AutoCloseable {
             return CompletableFuture.supplyAsync(
                             () -> new Router(resources, network, config, identity, apiToken), resources.getScheduler())
                     .join();
-        } catch (CompletionException e) {
+        } catch (CompletionException exception) {
             resources.close();
-            throw new IOException("cannot start the router in " + dataDirectory + ": " + e.getMessage(), e);
+            throw new IOException(
+                    "cannot start the router in " + dataDirectory + ": " + exception.getMessage(), exception);
         }
     }
 

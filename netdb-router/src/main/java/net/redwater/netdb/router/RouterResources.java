@@ -42,9 +42,9 @@ final class RouterResources implements AutoCloseable {
             loop = addResource(new EventLoops(1)).getLoop(0);
             scheduler = addResource(loop.createScheduler());
             socket = addResource(loop.bind(udpListen));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException exception) {
             close();
-            throw e;
+            throw exception;
         }
     }
 
@@ -73,8 +73,8 @@ final class RouterResources implements AutoCloseable {
         while (!openResources.isEmpty()) {
             try {
                 openResources.pop().close();
-            } catch (Exception e) {
-                LOG.warn("Cannot release a resource of the router", e);
+            } catch (Exception exception) {
+                LOG.warn("Cannot release a resource of the router", exception);
             }
         }
     }

@@ -39,10 +39,10 @@ final class PrivateFiles {
                 channel.write(content);
             }
             channel.force(true);
-        } catch (IOException e) {
+        } catch (IOException exception) {
             // A partial file would block the next attempt, since keys are never overwritten.
             Files.delete(file);
-            throw e;
+            throw exception;
         }
     }
 

@@ -49,8 +49,8 @@ public final class ConsoleAssets {
     private static byte[] readResource(String name) {
         try (InputStream input = Objects.requireNonNull(ConsoleAssets.class.getResourceAsStream(name), name)) {
             return input.readAllBytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 }

@@ -30,8 +30,8 @@ final class PrometheusText {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
         return output.toString(StandardCharsets.UTF_8);
     }

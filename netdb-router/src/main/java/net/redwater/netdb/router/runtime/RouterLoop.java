@@ -69,8 +69,8 @@ public final class RouterLoop implements Executor {
     private static SecureRandom createDrbg() {
         try {
             return SecureRandom.getInstance("DRBG");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("this JDK has no DRBG random source", e);
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("this JDK has no DRBG random source", exception);
         }
     }
 }

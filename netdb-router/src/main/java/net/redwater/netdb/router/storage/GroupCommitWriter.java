@@ -78,7 +78,7 @@ final class GroupCommitWriter {
         while (queue.isEmpty() && !closed) {
             try {
                 wait();
-            } catch (InterruptedException e) {
+            } catch (InterruptedException exception) {
                 closed = true;
             }
         }
@@ -99,10 +99,10 @@ final class GroupCommitWriter {
         try {
             commitBatch(batch);
             return true;
-        } catch (SQLException e) {
+        } catch (SQLException exception) {
             if (System.nanoTime() - nextLogTimeNanos >= 0) {
                 nextLogTimeNanos = System.nanoTime() + ERROR_LOG_INTERVAL.toNanos();
-                LOG.error("Cannot write to {}: {}", file, e.getMessage());
+                LOG.error("Cannot write to {}: {}", file, exception.getMessage());
             }
             return false;
         }
@@ -115,13 +115,13 @@ final class GroupCommitWriter {
                 transaction.execute("BEGIN IMMEDIATE");
                 executeWrites(batch);
                 transaction.execute("COMMIT");
-            } catch (SQLException e) {
+            } catch (SQLException exception) {
                 try {
                     transaction.execute("ROLLBACK");
                 } catch (SQLException alreadyRolledBack) {
-                    e.addSuppressed(alreadyRolledBack);
+                    exception.addSuppressed(alreadyRolledBack);
                 }
-                throw e;
+                throw exception;
             }
         }
     }

@@ -37,9 +37,9 @@ public final class SqliteDatabase implements AutoCloseable {
         this.writeConnection = SqliteSchema.openConnection(file);
         try {
             this.readConnection = SqliteSchema.openConnection(file);
-        } catch (SQLException e) {
+        } catch (SQLException exception) {
             writeConnection.close();
-            throw e;
+            throw exception;
         }
         this.writer = new GroupCommitWriter(file, writeConnection, maxQueuedBytes);
     }
@@ -58,8 +58,8 @@ public final class SqliteDatabase implements AutoCloseable {
     public static SqliteDatabase open(Path file, int maxQueuedBytes) throws IOException {
         try {
             return new SqliteDatabase(file, maxQueuedBytes);
-        } catch (SQLException e) {
-            throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
+        } catch (SQLException exception) {
+            throw new IOException("cannot open " + file + ": " + exception.getMessage(), exception);
         }
     }
 
@@ -91,8 +91,9 @@ public final class SqliteDatabase implements AutoCloseable {
         try (writeConnection;
                 readConnection) {
             writer.close();
-        } catch (SQLException e) {
-            throw new UncheckedIOException(new IOException("cannot close " + file + ": " + e.getMessage(), e));
+        } catch (SQLException exception) {
+            throw new UncheckedIOException(
+                    new IOException("cannot close " + file + ": " + exception.getMessage(), exception));
         }
     }
 
@@ -105,8 +106,9 @@ public final class SqliteDatabase implements AutoCloseable {
                     entryConsumer.accept(rows.getBytes(1), rows.getBytes(2));
                 }
             }
-        } catch (SQLException e) {
-            throw new UncheckedIOException(new IOException("cannot read " + file + ": " + e.getMessage(), e));
+        } catch (SQLException exception) {
+            throw new UncheckedIOException(
+                    new IOException("cannot read " + file + ": " + exception.getMessage(), exception));
         }
     }
 

@@ -40,9 +40,9 @@ final class SqliteSchema {
                         "schema version is " + version + ", but this release supports version " + VERSION);
             }
             return connection;
-        } catch (SQLException e) {
+        } catch (SQLException exception) {
             connection.close();
-            throw e;
+            throw exception;
         }
     }
 

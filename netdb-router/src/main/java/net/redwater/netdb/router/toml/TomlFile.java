@@ -26,8 +26,9 @@ public final class TomlFile {
     public static <T> T read(Path file, Function<TomlSection, T> mapper) throws IOException {
         try {
             return parse(file.toString(), Files.readString(file), mapper);
-        } catch (CharacterCodingException e) {
-            throw new ConfigurationException(file + ": not valid UTF-8; save the file with the UTF-8 encoding", e);
+        } catch (CharacterCodingException exception) {
+            throw new ConfigurationException(
+                    file + ": not valid UTF-8; save the file with the UTF-8 encoding", exception);
         }
     }
 
@@ -37,9 +38,9 @@ public final class TomlFile {
         TomlParseResult document;
         try {
             document = Toml.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
-        } catch (RuntimeException | AssertionError e) {
+        } catch (RuntimeException | AssertionError exception) {
             // The library's error recovery fails on some invalid inline tables and table headers.
-            throw new ConfigurationException(sourceName + ": invalid TOML; check the brackets and braces", e);
+            throw new ConfigurationException(sourceName + ": invalid TOML; check the brackets and braces", exception);
         }
         if (document.hasErrors()) {
             TomlParseError error = document.errors().get(0);

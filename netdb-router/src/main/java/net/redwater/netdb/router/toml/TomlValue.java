@@ -127,8 +127,8 @@ public final class TomlValue {
         String text = asString();
         try {
             return parser.apply(text);
-        } catch (IllegalArgumentException e) {
-            throw createError(String.valueOf(e.getMessage()));
+        } catch (IllegalArgumentException exception) {
+            throw createError(String.valueOf(exception.getMessage()));
         }
     }
 

@@ -24,8 +24,8 @@ class EndpointTextTest {
         String text = (bracketed ? "[" + host + "]" : host) + ":80";
         try {
             assertThat(EndpointText.parse(text).port()).isEqualTo(80);
-        } catch (IllegalArgumentException e) {
-            assertThat(e).hasMessageContaining(text);
+        } catch (IllegalArgumentException exception) {
+            assertThat(exception).hasMessageContaining(text);
         }
     }
 }

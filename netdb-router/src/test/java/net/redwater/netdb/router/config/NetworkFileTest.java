@@ -67,8 +67,8 @@ class NetworkFileTest {
                 .toString();
         try {
             assertThat(parseNetwork(damagedText).founders()).hasSize(3);
-        } catch (ConfigurationException e) {
-            assertThat(e).hasMessageStartingWith("network.toml");
+        } catch (ConfigurationException exception) {
+            assertThat(exception).hasMessageStartingWith("network.toml");
         }
     }
 

@@ -19,8 +19,8 @@ final class PlannedKeySpace implements KeySpace {
         parameters = plan.getNetwork().parameters();
         try {
             sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the Java runtime lacks SHA-256", e);
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the Java runtime lacks SHA-256", exception);
         }
     }
 

@@ -33,8 +33,8 @@ public record PublishHistory(List<Operation> publishes) {
                 throw new MalformedMessageException("unknown format marker");
             }
             return new PublishHistory(OperationLog.decode(input.readAllBytes()));
-        } catch (IOException | MalformedMessageException e) {
-            throw new IOException("cannot read publish history " + file + ": " + e, e);
+        } catch (IOException | MalformedMessageException exception) {
+            throw new IOException("cannot read publish history " + file + ": " + exception, exception);
         }
     }
 

@@ -138,8 +138,8 @@ public final class HostRun {
                             .writeBytes(increment.join())
                             .toByteArray())
                     .toList());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

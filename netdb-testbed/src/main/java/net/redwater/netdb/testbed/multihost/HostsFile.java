@@ -41,9 +41,10 @@ public record HostsFile(List<Endpoint> firstEndpoints, int localIndex) implement
                 if (!text.isEmpty() && !endpoints.add(parseEndpoint(text))) {
                     throw new IllegalArgumentException("an earlier line has the same address and port");
                 }
-            } catch (IllegalArgumentException | UnknownHostException e) {
+            } catch (IllegalArgumentException | UnknownHostException exception) {
                 throw new IllegalArgumentException(
-                        file + ":" + (index + 1) + ": cannot use host \"" + text + "\": " + e.getMessage(), e);
+                        file + ":" + (index + 1) + ": cannot use host \"" + text + "\": " + exception.getMessage(),
+                        exception);
             }
         }
         return new HostsFile(List.copyOf(endpoints), localIndex);

@@ -69,8 +69,8 @@ public record PartialReport(
         try (InputStream compressed = Files.newInputStream(file);
                 InputStream input = new GZIPInputStream(compressed)) {
             return MAPPER.readValue(input.readAllBytes(), PartialReport.class);
-        } catch (IOException e) {
-            throw new IOException("cannot read partial report " + file + ": " + e, e);
+        } catch (IOException exception) {
+            throw new IOException("cannot read partial report " + file + ": " + exception, exception);
         }
     }
 

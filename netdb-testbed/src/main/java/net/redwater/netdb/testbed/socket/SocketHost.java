@@ -57,12 +57,12 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
         loops = new EventLoops(eventLoopCount, error -> firstError.complete(Optional.of(error)));
         try {
             plan = Plan.create(scenario, StandardCryptoSuite::new, this::allocateEndpoint, sybilNonces);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException exception) {
             stop();
-            if (e instanceof UncheckedIOException unchecked) {
+            if (exception instanceof UncheckedIOException unchecked) {
                 throw unchecked.getCause();
             }
-            throw e;
+            throw exception;
         }
         IntStream.range(0, eventLoopCount).mapToObj(loops::getLoop).forEach(loadMonitor::watchLoop);
         setStartTime(Instant.now());
@@ -153,8 +153,8 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
             UdpSocket socket = loop.bind(endpoint);
             bindings.put(routerIndex, new Binding(loop, socket, databases.get(databases.size() - 1)));
             return socket.getLocalEndpoint();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 }

@@ -101,8 +101,8 @@ class ScenarioFileTest {
             NetworkSettings network =
                     ScenarioFile.parse("test.toml", text.toString()).network();
             assertThat(network.floodfillCount()).isBetween(3, network.routerCount());
-        } catch (ConfigurationException e) {
-            assertThat(e).hasMessageContaining("test.toml");
+        } catch (ConfigurationException exception) {
+            assertThat(exception).hasMessageContaining("test.toml");
         }
     }
 }
