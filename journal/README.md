@@ -38,6 +38,11 @@ each decision; [docs](../docs) has the current ones.
 - [The HTTP API and the devnet](http-api-and-devnet.md)
 - [JVM options of the launcher](launcher.md)
 
+## Measurements
+
+- [The options of a lookup, each by itself](lookup-options.md)
+- [Interfaces, memory, joining and a mass crash](interface-timings.md)
+
 ## Testing
 
 - [One driver for sockets, the simulator and many hosts](scenario-driver.md)
