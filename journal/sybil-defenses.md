@@ -88,3 +88,7 @@ Still open: established floodfills are not limited per prefix, so one prefix add
 - The p99 with fresh Sybils was compared with a run that also lacked the rotation, and so had other replicas; one case was at
   1.17 against the limit of 1.15. With the same events on both sides the 64 ratios are 0.88 to 1.13, with a mean of 1.00
   (1.03 for 60 Sybils). The limit was not changed, and is close to that noise.
+- A separate check of that change ran the 32 fresh cases with a rotation against both references, on a later commit. The
+  reference with the rotation is 0.98 times the one without on average, and higher in 14 cases, so the limit is no looser. The
+  ratios have a mean of 0.99 instead of 0.98, a standard deviation of 0.06 instead of 0.08, and a maximum of 1.08 instead of
+  1.15. The other 32 cases have the same reference as before.
