@@ -44,3 +44,21 @@ build and the lookup then take at least 4 round trips of 1.2 to 2 s, which leave
   if no first hop acknowledges.
 - A failed tunnel was closed at once. In a test where the delay jumped by 900 ms, that lost 462 of 1,000
   requests. It now stays open for 6 s.
+
+## Replacement tunnels that discard cells too
+
+`DegradedNetworkTest` passed with its one seed, but failed with 3 of 20 when 3 of 30 relays began to build tunnels and return no
+cells. A run has 420 lookups over 400 ms links with 2% loss, where a lookup has time for 4 or 5 attempts. Traces showed three causes: a new
+tunnel ranked as responsive without having carried a cell; a full pool retired a good new tunnel and kept one whose first hop was
+down; and an operation waited for its hedge timer although a probe had just verified a tunnel.
+
+| Change | Failed runs, seeds 1 to 150 | Seeds 151 to 300, run after the choice |
+|---|---|---|
+| None | 17 | 14 |
+| Probe new tunnels after a degradation | 16 | |
+| Probe, and retry on the echo | 5 | |
+| Retry on the echo, and retire unverified tunnels of down first hops first | 17 | 9 |
+| All three (kept) | 1 | 2 |
+
+Seeds 25, 257 and 300 still fail, and were not traced. The cost is one full-size probe per replacement tunnel. A missed one counts
+against the first hop even if a later relay is at fault, so standbys may be used sooner; we did not measure that.

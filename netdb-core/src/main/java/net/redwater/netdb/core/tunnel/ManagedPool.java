@@ -24,12 +24,16 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** How often to look for a larger relay sample while a tunnel was drawn from a small one. */
     private static final long PROVISIONAL_POLL_MILLIS = 2_000;
 
+    /** For this time after a tunnel has degraded, new ones are probed: a relay may forward builds and discard cells. */
+    private static final long VERIFICATION_WINDOW_MILLIS = 5_000;
+
     private final OriginContext context;
     private final PoolKind kind;
     private final TunnelRanking ranking = new TunnelRanking();
     private final BuildScheduler buildScheduler;
     private final DeadlineTimer maintenanceTimer;
     private final Set<Demand> demands = new LinkedHashSet<>();
+    private long lastDegradationMillis = FirstHop.NEVER;
     private boolean closed;
 
     private final class Demand implements Cancellable {
@@ -102,7 +106,8 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         if (tunnel == null) {
             return;
         }
-        if (tunnel.getPath().firstHop().needsVerification()) {
+        if (tunnel.getPath().firstHop().needsVerification()
+                || context.getNowMillis() - lastDegradationMillis < VERIFICATION_WINDOW_MILLIS) {
             tunnel.verifyHealth(true);
         }
         if (build.isRetry() && tunnel.getPath().firstHop().isDown()) {
@@ -113,6 +118,15 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         ranking.addTunnel(tunnel, context.environment().random());
         retireSurplusTunnel(tunnel);
         maintainTunnels();
+        notifyDemands();
+    }
+
+    @Override
+    public void handleVerification() {
+        notifyDemands();
+    }
+
+    private void notifyDemands() {
         for (Demand demand : List.copyOf(demands)) {
             if (demands.contains(demand)) {
                 demand.listener.run();
@@ -122,6 +136,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
 
     @Override
     public void handleDegradation(OriginTunnel tunnel) {
+        lastDegradationMillis = context.getNowMillis();
         if (tunnel.getHealth() == TunnelHealth.FAILED) {
             retireTunnel(tunnel);
         } else {
@@ -185,10 +200,16 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                 || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
     }
 
-    /** If the pool is over its target, retires a suspect, outdated or fallback tunnel, or else {@code newTunnel}. */
+    private static boolean isLikelyToFail(OriginTunnel tunnel) {
+        return tunnel.getHealth() == TunnelHealth.UNVERIFIED
+                && tunnel.getPath().firstHop().isDown();
+    }
+
+    /** If the pool is over its target, retires a failing, outdated or fallback tunnel, or else {@code newTunnel}. */
     private void retireSurplusTunnel(OriginTunnel newTunnel) {
         if (ranking.getTunnels().size() > kind.getTunnelCount()) {
             OriginTunnel surplus = ranking.findTunnel(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
+                    .or(() -> ranking.findTunnel(ManagedPool::isLikelyToFail))
                     .or(() -> ranking.findTunnel(this::isDueForReplacement))
                     .or(() -> ranking.findTunnel(tunnel -> tunnel.getPath().fallback()))
                     .orElse(newTunnel);

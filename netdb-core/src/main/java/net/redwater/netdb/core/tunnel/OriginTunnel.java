@@ -42,6 +42,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         /** The tunnel's health has become {@code SUSPECT} or {@code FAILED}. */
         void handleDegradation(OriginTunnel tunnel);
 
+        /** A tunnel has echoed a full-size probe. */
+        void handleVerification();
+
         /** A request got no useful response. Floodfills can cause this, so it may only affect the pool's order. */
         void handleMissedResponse(OriginTunnel tunnel);
     }
@@ -193,6 +196,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         context.firstHops().recordConnectivity(path);
         if (frame.payload().length == Frame.MAX_PAYLOAD_BYTES) {
             path.firstHop().recordVerification();
+            listener.handleVerification();
         }
     }
 

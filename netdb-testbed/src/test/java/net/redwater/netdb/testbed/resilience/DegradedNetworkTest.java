@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every link has 2% loss and a round trip of 400 ms, and half of the routers are behind NAT. */
 class DegradedNetworkTest {
@@ -24,19 +25,27 @@ class DegradedNetworkTest {
     private static final int PUBLIC_ROUTER_COUNT = FLOODFILL_COUNT + RELAY_COUNT;
     private static final int LOOKUPS_PER_ROUTER = 5;
 
-    private final SimulatedNetwork network = SimulatedNetwork.builder()
-            .floodfillCount(FLOODFILL_COUNT)
-            .relayCount(RELAY_COUNT)
-            .linkRttMillis(400, 400)
-            .lossPercent(2)
-            .build();
-    private final List<SimulatedRouter> faultyRelays =
-            network.getRouters().subList(FLOODFILL_COUNT, FLOODFILL_COUNT + RELAY_COUNT / 10);
-    private final ServiceIdentity service = network.createService();
-    private final ServiceRecord body = network.createRecord();
+    private SimulatedNetwork network;
+    private List<SimulatedRouter> faultyRelays;
+    private ServiceIdentity service;
+    private ServiceRecord body;
 
     @BeforeEach
-    void publishFromBehindNat() {
+    void startDefaultNetwork() {
+        startNetworkAndPublish(1);
+    }
+
+    private void startNetworkAndPublish(long seed) {
+        network = SimulatedNetwork.builder()
+                .seed(seed)
+                .floodfillCount(FLOODFILL_COUNT)
+                .relayCount(RELAY_COUNT)
+                .linkRttMillis(400, 400)
+                .lossPercent(2)
+                .build();
+        faultyRelays = network.getRouters().subList(FLOODFILL_COUNT, FLOODFILL_COUNT + RELAY_COUNT / 10);
+        service = network.createService();
+        body = network.createRecord();
         List<SimulatedRouter> firewalledRouters = addRouters(Reachability.FIREWALLED, PUBLIC_ROUTER_COUNT);
         network.getRouters().forEach(SimulatedRouter::start);
         network.runUntilHealthy();
@@ -61,6 +70,15 @@ class DegradedNetworkTest {
         faultyRelays.forEach(relay -> relay.getMisbehavior().setRelayMode(mode));
 
         assertEveryActiveRouterFindsTheRecord();
+    }
+
+    /** With these seeds, all tunnels of some router and several of their replacements discard cells. */
+    @ParameterizedTest
+    @ValueSource(longs = {6, 9, 18})
+    void lookupsSucceedWhenReplacementTunnelsDiscardCellsToo(long seed) {
+        startNetworkAndPublish(seed);
+
+        lookupsSucceedWhenATenthOfTheRelaysDiscardTraffic(MisbehaviorMode.ACK_AND_DROP);
     }
 
     @Test
