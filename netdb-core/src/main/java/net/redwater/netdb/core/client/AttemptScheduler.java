@@ -71,7 +71,7 @@ final class AttemptScheduler {
         context.retryBudget().recordOperation();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
         demand = context.tunnels().addDemand(() -> {
-            if ((waitingForTunnel || isHedgeUnanswered()) && !stopped) {
+            if ((waitingForTunnel || isHedgeUnanswered() || hasLatestTunnelFailed()) && !stopped) {
                 sendAttempt();
             }
         });
@@ -199,6 +199,15 @@ final class AttemptScheduler {
         SentAttempt latest = sentAttempts.get(attemptCount - 1);
         return !latest.answered
                 && context.getMonotonicMillis() - latest.sentMillis > latest.tunnel.getRoundTripMillis() / 2;
+    }
+
+    /** A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier. */
+    private boolean hasLatestTunnelFailed() {
+        if (sentAttempts.isEmpty() || sentAttempts.size() >= MAX_ATTEMPT_COUNT) {
+            return false;
+        }
+        SentAttempt latest = sentAttempts.get(sentAttempts.size() - 1);
+        return !latest.answered && !context.tunnels().getTunnels().contains(latest.tunnel);
     }
 
     private void scheduleRetry(long minDelayMillis) {

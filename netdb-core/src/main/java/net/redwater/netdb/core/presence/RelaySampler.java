@@ -144,10 +144,14 @@ final class RelaySampler implements RelaySource {
         }
     }
 
-    /** Refreshes a small sample early, because the routers of a new network may still be starting. */
+    /** Refreshes a sample with few plain relays early, because a new network's floodfills start before the others. */
     private void scheduleRefresh() {
         long delayMillis = MAX_REFRESH_DELAY_MILLIS;
-        if (relays.size() < SAMPLE_SIZE / 2) {
+        FloodfillTable table = context.membership().getTable();
+        long plainRelayCount = relays.stream()
+                .filter(relay -> !table.contains(relay.routerKey()))
+                .count();
+        if (plainRelayCount < SUFFICIENT_SAMPLE_SIZE) {
             delayMillis = earlyRefreshDelayMillis;
             earlyRefreshDelayMillis = Math.min(MAX_REFRESH_DELAY_MILLIS, 2 * delayMillis);
         }

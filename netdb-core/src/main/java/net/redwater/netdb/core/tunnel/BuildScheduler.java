@@ -146,7 +146,7 @@ final class BuildScheduler {
 
     private Set<Contact> getAvoidedRelays(List<TunnelPath> paths) {
         Set<Contact> relays = new HashSet<>();
-        boolean smallSample = context.selector().getSampleSize() < RelaySelector.SUFFICIENT_SAMPLE_SIZE;
+        boolean smallSample = context.selector().getSampleSize() < RelaySource.SUFFICIENT_SAMPLE_SIZE;
         if (consecutiveLateCount < (smallSample ? LATE_BUILDS_BEFORE_OVERLAP : LATE_BUILDS_BEFORE_BACKOFF)) {
             paths.forEach(path -> relays.addAll(path.relays()));
             context.firstHops().getActiveHops().forEach(hop -> relays.add(hop.getContact()));

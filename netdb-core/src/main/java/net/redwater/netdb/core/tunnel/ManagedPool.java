@@ -173,7 +173,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         for (OriginTunnel tunnel : ranking.getTunnels()) {
             if (!isDueForReplacement(tunnel) && !tunnel.getPath().fallback()) {
                 paths.add(tunnel.getPath());
-                boolean provisional = tunnel.getPath().sampleSize() < RelaySelector.SUFFICIENT_SAMPLE_SIZE;
+                boolean provisional = tunnel.getPath().sampleSize() < RelaySource.SUFFICIENT_SAMPLE_SIZE;
                 deadlineMillis = Math.min(
                         deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
             }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws relays uniformly from the router's sample, without regard to latency. */
 final class RelaySelector {
-    /** With this many relays that are not floodfills, floodfills are left out and a choice is no longer provisional. */
-    static final int SUFFICIENT_SAMPLE_SIZE = 16;
-
     private final RandomGenerator random;
     private final boolean addressPrefixRules;
     private final RelaySource source;
@@ -29,11 +26,11 @@ final class RelaySelector {
         addressPrefixRules = parameters.addressPrefixRules();
     }
 
-    /** Returns the number of sampled relays that are not floodfills, up to {@link #SUFFICIENT_SAMPLE_SIZE}. */
+    /** Returns the number of sampled relays that are not floodfills, up to {@link RelaySource#SUFFICIENT_SAMPLE_SIZE}. */
     int getSampleSize() {
         return (int) source.getRelays().stream()
                 .filter(this::isPlainRelay)
-                .limit(SUFFICIENT_SAMPLE_SIZE)
+                .limit(RelaySource.SUFFICIENT_SAMPLE_SIZE)
                 .count();
     }
 
@@ -42,8 +39,8 @@ final class RelaySelector {
      * network would stay on the few relays that were known first.
      */
     boolean isOutgrown(int earlierSampleSize) {
-        return earlierSampleSize < SUFFICIENT_SAMPLE_SIZE
-                && getSampleSize() >= Math.min(SUFFICIENT_SAMPLE_SIZE, Math.max(1, 2 * earlierSampleSize));
+        return earlierSampleSize < RelaySource.SUFFICIENT_SAMPLE_SIZE
+                && getSampleSize() >= Math.min(RelaySource.SUFFICIENT_SAMPLE_SIZE, Math.max(1, 2 * earlierSampleSize));
     }
 
     /**
@@ -64,7 +61,7 @@ final class RelaySelector {
         List<Contact> path = new ArrayList<>(List.of(firstHop.getContact()));
         while (path.size() < TunnelLimits.RELAY_COUNT) {
             List<Contact> candidates = filterRelays(source.getRelays(), relay -> isCompatible(relay, path));
-            if (sampleSize == SUFFICIENT_SAMPLE_SIZE) {
+            if (sampleSize == RelaySource.SUFFICIENT_SAMPLE_SIZE) {
                 candidates = preferRelays(candidates, this::isPlainRelay);
             }
             Contact next = drawRelay(preferRelays(candidates, relay -> !avoidedRelays.contains(relay)));

@@ -35,6 +35,26 @@ class ClientTest {
     }
 
     @Test
+    void requestOnAWithdrawnTunnelIsRepeatedBeforeTheHedgeDelay() {
+        fixture.publish(1);
+        DirectoryFixture.Router router = fixture.clientRouter;
+        List<OperationResult> results = new ArrayList<>();
+        fixture.network.setLossProbability(1);
+        router.factory.createClient("reader", router).lookup(fixture.records.service.address(), results::add);
+        int initialCount = fixture.network.getCapturedDatagrams().size();
+
+        router.lastDemandListener.run();
+        assertThat(fixture.network.getCapturedDatagrams()).hasSize(initialCount);
+
+        router.firstTunnelName = 3;
+        fixture.network.setLossProbability(0);
+        router.lastDemandListener.run();
+        assertThat(fixture.network.getCapturedDatagrams()).hasSizeGreaterThan(initialCount);
+        fixture.advanceTime(100);
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
     void expiredRecordIsNotFound() {
         serveEverywhere(fixture.records.createInvalid(RejectionReason.EXPIRED, nowMillis));
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));

@@ -126,6 +126,8 @@ final class DirectoryFixture {
         ClientFactory factory;
         Channel channel;
         Runnable listener;
+        Runnable lastDemandListener;
+        int firstTunnelName = 1;
 
         void restart() {
             host.crashProcess();
@@ -174,11 +176,12 @@ final class DirectoryFixture {
 
         @Override
         public List<Tunnel> getTunnels() {
-            return List.of(new NamedTunnel(1, channel), new NamedTunnel(2, channel));
+            return List.of(new NamedTunnel(firstTunnelName, channel), new NamedTunnel(2, channel));
         }
 
         @Override
         public Cancellable addDemand(Runnable demandListener) {
+            lastDemandListener = demandListener;
             return Cancellable.NONE;
         }
 

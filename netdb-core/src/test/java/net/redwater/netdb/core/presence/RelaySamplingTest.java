@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RelaySamplingTest {
-    private final ExchangeNetwork network = new ExchangeNetwork(16);
+    private ExchangeNetwork network = new ExchangeNetwork(16);
 
     /** Stored on every floodfill. */
     private final List<SignedRecord> records = new ArrayList<>();
@@ -131,6 +131,23 @@ class RelaySamplingTest {
         network.scheduler.advanceTime(Duration.ofMinutes(60).toMillis());
 
         assertThat(sampler.getRelays()).isNotEmpty().isSubsetOf(newRelays);
+    }
+
+    @Test
+    void largeSampleOfFloodfillsIsRefreshedEarly() {
+        network = new ExchangeNetwork(40);
+        registerServers();
+        network.floodfills.forEach(floodfill -> records.add(signRecord(floodfill, floodfill.getEndpoint())));
+        RelaySampler sampler = startSampler();
+        // Pools are built when they are asked for, which takes a single sampler many polls.
+        network.scheduler.runUntil(() -> !sampler.getRelays().isEmpty(), 120_000);
+        assertThat(sampler.getRelays()).hasSizeGreaterThan(RelaySampler.SAMPLE_SIZE / 2);
+
+        List<Contact> plainRelays = addRelays(40);
+        // A complete sample is refreshed after 5 minutes at the earliest.
+        network.scheduler.advanceTime(Duration.ofMinutes(4).toMillis());
+
+        assertThat(sampler.getRelays()).containsAnyElementsOf(plainRelays);
     }
 
     private RelaySampler startSampler() {

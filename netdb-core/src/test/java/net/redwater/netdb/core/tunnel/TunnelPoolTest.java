@@ -57,7 +57,7 @@ class TunnelPoolTest {
         TunnelPool pool = fixture.createClientPool();
         assertThat(getRelayKeys(pool)).allMatch(fixture.table::contains);
 
-        fixture.addRelays(RelaySelector.SUFFICIENT_SAMPLE_SIZE);
+        fixture.addRelays(RelaySource.SUFFICIENT_SAMPLE_SIZE);
         fixture.scheduler.advanceTime(3_000);
 
         assertThat(getRelayKeys(pool)).hasSize(10).noneMatch(fixture.table::contains);
