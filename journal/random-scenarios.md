@@ -36,3 +36,33 @@ The second run, with all fixes but that of seed 286, had 17 failing seeds. All v
 | No working tunnel within 10 s during a split. | 83, 91, 131, 195, 251, 291, 315 |
 | Floodfills that are cut off from every plain relay find no first hop. | 62, 246, 262 |
 | With 7 floodfills, one that returns needs 5 of the 6 others to catch up, and 2 of them refuse. | 228 |
+
+## Lookups without a tunnel
+
+Of seeds 1 to 10,000, 565 violated promise 1, and in 428 the first violation said that no tunnel was built or delivered a
+response. The table counts reruns of those 565 only. Changes to membership for even splits landed at the same time, so the
+first column does not isolate the tunnel changes.
+
+| State | Failing seeds | "No tunnel" as first violation |
+|---|---|---|
+| Before | 565 | 428 |
+| Floodfill fallback, capped first round-trip estimate, checker correction | 36 | 1 |
+| Leaving a failed tunnel before the hedge delay, early refresh of floodfill-only samples | 33 | 0 |
+
+In the remaining seeds that were traced, tunnels delivered responses, but too few replicas gave usable answers; in one,
+membership was not ready. One tunnel defect is open: in seeds 2523 and 7163, some failed lookups had only tunnels with the
+same floodfill as first hop, which is then never asked (R11).
+
+| Option | Decision |
+|---|---|
+| Race more random builds | Not built. It helps in an even split, but not where 3 to 8 of 50 routers are reachable. |
+| Ping the sampled relays | Not built. It shows the origin's address to relays that otherwise never see it. |
+| Draw more standby first hops while isolated | Not built. Whoever controls the uplink could choose a first hop that later becomes sticky. |
+| Ping floodfills and build through the responders | Chosen. They already see routers' addresses, and promise 1's precondition implies that some are reachable. It costs a timing signal; a disconnected router sends 2.4 KB/s in all. |
+
+- **The checker** demanded lookups of a router whose side had 3 routers (seed 262). No path of 3 relays exists there. Such
+  readers are now exempt, and still count as healthy replicas.
+- **Seed 5239** made only 3 attempts, 4 s apart, which is the hedge delay of a proxy attempt. An attempt is now repeated
+  when the pool has withdrawn its tunnel and reports another.
+- **Cold starts** kept floodfills as relays until the regular refresh, because 18 sampled floodfills counted as a complete
+  sample.

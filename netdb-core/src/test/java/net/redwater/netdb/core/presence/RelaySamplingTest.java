@@ -138,10 +138,13 @@ class RelaySamplingTest {
         network = new ExchangeNetwork(40);
         registerServers();
         network.floodfills.forEach(floodfill -> records.add(signRecord(floodfill, floodfill.getEndpoint())));
+        // Pools are built only when they are asked for.
+        for (int count = 0; count < 10; count++) {
+            startSampler();
+            network.scheduler.advanceTime(1500);
+        }
         RelaySampler sampler = startSampler();
-        // Pools are built when they are asked for, which takes a single sampler many polls.
-        network.scheduler.runUntil(() -> !sampler.getRelays().isEmpty(), 120_000);
-        assertThat(sampler.getRelays()).hasSizeGreaterThan(RelaySampler.SAMPLE_SIZE / 2);
+        assertThat(waitForSample(sampler)).hasSizeGreaterThan(RelaySampler.SAMPLE_SIZE / 2);
 
         List<Contact> plainRelays = addRelays(40);
         // A complete sample is refreshed after 5 minutes at the earliest.
