@@ -9,8 +9,6 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Counter;
-import net.redwater.netdb.core.runtime.Metrics;
 
 /** Groups one key's queries into batches. A query joins only a batch that has not been sent yet (R10). */
 final class KeyBatcher {
@@ -21,8 +19,6 @@ final class KeyBatcher {
 
     private final ProxyContext context;
     private final ProxiedKey key;
-    private final Counter batchCounter;
-    private final Counter answerCounter;
     private List<PendingQuery> openBatch = new ArrayList<>();
     private long deadlineMillis;
     private Cancellable timer = Cancellable.NONE;
@@ -30,9 +26,6 @@ final class KeyBatcher {
     KeyBatcher(ProxyContext context, RoutingKey routingKey) {
         this.context = context;
         key = new ProxiedKey(routingKey);
-        Metrics metrics = context.environment().metrics();
-        batchCounter = metrics.getCounter("proxy_batches", "Batches for which this proxy requested attestations.");
-        answerCounter = metrics.getCounter("proxy_answers", "Queries that this proxy answered with attestations.");
     }
 
     void addQuery(IncomingRequest request, byte[] nonce) {
@@ -83,7 +76,7 @@ final class KeyBatcher {
     }
 
     private void sendBatch(ReplicaGroups groups, List<Contact> rankedMembers, List<Contact> quorum) {
-        batchCounter.increment();
+        context.counters().batches().increment();
         List<PendingQuery> batch = closeBatch();
         MerkleTree tree = new MerkleTree(
                 context.environment().crypto(),
@@ -107,7 +100,7 @@ final class KeyBatcher {
                     new ProxyAnswer(windowMillis, tree.getPath(index), attestations, key.getRecordBytes()).encode();
             context.environment().scheduler().schedule(context.budget().reserveReplyDelayMillis(answer.length), () -> {
                 context.budget().releaseQuery();
-                answerCounter.increment();
+                context.counters().answers().increment();
                 request.reply(new byte[0], answer);
             });
         }
@@ -122,10 +115,7 @@ final class KeyBatcher {
     }
 
     private void refuseQuery(IncomingRequest request, DirectoryReply refusal) {
-        context.environment()
-                .metrics()
-                .getCounter("proxy_refusals", "Queries that this proxy had no budget or no attestations for.")
-                .increment();
+        context.counters().refusals().increment();
         request.refuse(refusal.encode());
     }
 }

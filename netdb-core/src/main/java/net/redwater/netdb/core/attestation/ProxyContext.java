@@ -16,7 +16,8 @@ record ProxyContext(
         NetworkDefinition network,
         MembershipView membership,
         Channel directChannel,
-        ProxyBudget budget) {
+        ProxyBudget budget,
+        ProxyCounters counters) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
     }

@@ -29,7 +29,12 @@ public final class ProxyServer implements RequestHandler {
             Channel directChannel,
             LoadControl loadControl) {
         context = new ProxyContext(
-                environment, network, membership, directChannel, new ProxyBudget(environment.clock(), loadControl));
+                environment,
+                network,
+                membership,
+                directChannel,
+                new ProxyBudget(environment.clock(), loadControl),
+                ProxyCounters.registerCounters(environment.metrics()));
     }
 
     @Override
