@@ -38,6 +38,11 @@ final class Placement {
                 || !writeTables.get(writeTables.size() - 1).contains(routerKey);
     }
 
+    /** Returns a routing key to which this floodfill is the closest in any table. */
+    RoutingKey getNearestKey() {
+        return new RoutingKey(routerKey.getPosition(), 0);
+    }
+
     ReplicaRange getRange(FloodfillTable table) {
         return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
     }

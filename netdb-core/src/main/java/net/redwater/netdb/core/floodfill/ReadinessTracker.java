@@ -71,7 +71,11 @@ final class ReadinessTracker {
 
     boolean isCatchingUp() {
         detectPause();
-        return catchUps.stream().anyMatch(catchUp -> catchUp.isFull() && !catchUp.isFirstRoundFinished());
+        return catchUps.stream()
+                .anyMatch(catchUp -> catchUp.isFull()
+                        && (!catchUp.isFirstRoundFinished()
+                                || catchUp.getReadiness(placement.getNearestKey(), false, isolated)
+                                        == Readiness.NOT_READY));
     }
 
     void handleMembershipChange() {
