@@ -16,11 +16,13 @@ each decision; [docs](../docs) has the current ones.
 
 - [Admission under overload](overload-admission.md)
 - [Batched attestation](batched-attestation.md)
+- [A saturated processor must not stay saturated](processor-overload.md)
 
 ## Membership and presence
 
 - [Agreeing on the floodfill table](membership-agreement.md)
 - [Detecting isolation](isolation-detection.md)
+- [Lookups during an even split](even-splits.md)
 - [Spreading tunnels over all relays from the first second](relay-sampling.md)
 - [Testing reachability with one socket and no reflection](reachability-test.md)
 
@@ -40,6 +42,7 @@ each decision; [docs](../docs) has the current ones.
 
 ## Measurements
 
+- [CPU per lookup: the baseline, the profile, and a missed target](cpu-per-lookup.md)
 - [The options of a lookup, each by itself](lookup-options.md)
 - [Interfaces, memory, joining and a mass crash](interface-timings.md)
 

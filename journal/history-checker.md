@@ -46,3 +46,17 @@ losses first. A snapshot at each restart gave 14 in the same run.
 
 "No catch-up" and "ack before fsync" violated nothing that a lookup shows, so a check of answers alone would have passed
 both. "Answer before catch-up" lies outside promise 1's precondition, and only the rule for confirmed answers detects it.
+
+## An independent reading of the preconditions
+
+A review of the code, by a model that had not written it, found the checks of staleness, of the 10 s limit and of "2 of 8" as strict
+as specified, and these allowances more generous. None has been tightened yet; the first three matter most.
+
+| Where | What it excuses |
+|---|---|
+| Promise 2, `mayBeUnrecorded` | An unknown version, if any failed publish had that body; on several hosts, also after the publisher's pause or partition. |
+| `FaultInterval.losesData` | Returning from any hostile mode counts as a loss of data. Three quits in sequence void promise 1 until the next save, which could hide a failure to replicate again. |
+| `RemovalEstimator` | Tables count as uncertain for 125 s after a return, and `isMassOutage` counts floodfills that were removed long ago. |
+| `PartitionResolver` | Readers on a side without half of the floodfills, even if they reach 6 of the 8 closest. |
+| `PlanTranslator` | A new floodfill, for 25 s and twice the clock skew beyond its probation. |
+| `ReplicaChecker` | A replica that missed a store, once 3 of the 8 are faulty. |
