@@ -27,7 +27,7 @@ public record RunTimeline(Scenario scenario, long measuredStartMicros) {
         return Math.floorDiv(timeMicros - measuredStartMicros, 1000);
     }
 
-    long getWarmupStartMicros() {
+    public long getWarmupStartMicros() {
         return toMicros(-scenario.warmupMillis());
     }
 

@@ -66,12 +66,16 @@ public final class HostRun {
                 FrameLog log = new FrameLog(historyFile)) {
             host.setStartTime(startTime);
             host.setTimerResolutionMillis(options.timerResolutionMillis());
-            boolean over = host.getTimeMicros()
-                    >= RunTimeline.ofFixedSetup(host.getPlan()).getRunEndMicros();
+            RunTimeline timeline = RunTimeline.ofFixedSetup(host.getPlan());
+            boolean over = host.getTimeMicros() >= timeline.getRunEndMicros();
             List<byte[]> frames = FrameLog.readFrames(historyFile);
             if (frames.isEmpty()) {
-                if (over) {
-                    throw new IllegalArgumentException("start time is " + startTime + ", so the run is already over");
+                // Routers that start after the setup count as restarted, and with empty disks they would overload the
+                // seeds.
+                if (host.getTimeMicros() >= timeline.getWarmupStartMicros()) {
+                    throw new IllegalArgumentException(
+                            "start time is " + startTime
+                                    + ", so the setup is already over; expected a later start time or a data directory of this run");
                 }
                 log.appendFrames(List.of(identity.encode()));
             } else if (!Arrays.equals(frames.get(0), identity.encode())) {
