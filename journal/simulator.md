@@ -39,7 +39,7 @@ descheduled thread stalls all others; these times are upper bounds.
 | `full-size.toml`, stopped in its setup | 8 | 65 of 231 s | not counted | 440 s |
 
 The full-size run had started 60,000 routers and saved 143,485 services without a failed publish. It got 3.3 cores on
-average, and its heap held 23 GB after a young collection. It has not reached the lookups yet.
+average, and its heap held 23 GB after a young collection. [A later run](full-size-simulation.md) completed.
 
 The profile is flat: no method has more than 7% of the samples. The top entries are the stand-in's checksum, the event
 queue and hash table lookups, which suggests cache misses.
