@@ -1,0 +1,91 @@
+"""A client for one router's HTTP API on loopback."""
+import base64
+import json
+import time
+from contextlib import closing
+from dataclasses import dataclass
+from datetime import datetime
+from http.client import HTTPConnection, HTTPException
+from typing import Any
+
+from history import Operation
+
+REQUEST_TIMEOUT_SECONDS = 30
+
+
+@dataclass
+class Service:
+    address: str
+    private_key: str
+
+    @property
+    def key(self) -> str:
+        return base64.b32decode(self.address.upper())[3:35].hex()
+
+
+def encode_content(record: dict[str, Any]) -> str:
+    """Returns the publisher-chosen fields of `record` in canonical form."""
+    entry_points = [
+        (entry["gateway"], entry["tunnel_id"])
+        for entry in record.get("entry_points", [])
+    ]
+    return json.dumps([entry_points, record.get("options")], sort_keys=True)
+
+
+@dataclass
+class ApiClient:
+    router: int
+    port: int
+    token: str
+
+    def send_request(
+        self, path: str, body: dict[str, Any] | None = None
+    ) -> tuple[int, dict[str, Any]]:
+        """Returns the HTTP status (0 after a transport error) and the JSON body."""
+        headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Content-Type": "application/json",
+        }
+        method, payload = ("POST", json.dumps(body)) if body else ("GET", None)
+        try:
+            with closing(
+                HTTPConnection("127.0.0.1", self.port, REQUEST_TIMEOUT_SECONDS)
+            ) as connection:
+                connection.request(method, path, payload, headers)
+                response = connection.getresponse()
+                return response.status, json.load(response)
+        except (OSError, HTTPException) as error:
+            return 0, {"status": "TRANSPORT_ERROR", "message": repr(error)}
+
+    def is_healthy(self) -> bool:
+        return self.send_request("/health")[0] == 200
+
+    def get_closest_keys(self, service: Service) -> list[str]:
+        return self.send_request(f"/v1/replicas/{service.address}")[1]["closest"]
+
+    def publish_record(self, service: Service, record: dict[str, Any]) -> Operation:
+        return self._run_operation(
+            service, "/v1/records", {"key": service.private_key, **record}
+        )
+
+    def look_up_record(self, service: Service) -> Operation:
+        return self._run_operation(service, f"/v1/records/{service.address}", None)
+
+    def _run_operation(
+        self, service: Service, path: str, body: dict[str, Any] | None
+    ) -> Operation:
+        start_time = time.time()
+        _, reply = self.send_request(path, body)
+        expiry = reply.get("expires_at")
+        return Operation(
+            router=self.router,
+            key=service.key,
+            start_time=start_time,
+            end_time=time.time(),
+            status=reply["status"],
+            version=reply.get("version", 0),
+            expiry_time=datetime.fromisoformat(expiry).timestamp() if expiry else 0,
+            content=encode_content(body or reply),
+            confirmed=reply.get("confirmed", False),
+            message=reply.get("message", ""),
+        )

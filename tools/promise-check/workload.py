@@ -1,0 +1,47 @@
+"""The publish, lookup and snapshot loops, each run by a thread until `stop`."""
+import random
+import time
+from dataclasses import dataclass, field
+from threading import Event
+
+from api_client import ApiClient, Service
+from devnet import Router
+from history import History, Snapshot
+
+PUBLISH_INTERVAL_SECONDS = 1
+LOOKUP_INTERVAL_SECONDS = 0.05
+SNAPSHOT_INTERVAL_SECONDS = 0.5
+
+
+@dataclass
+class Workload:
+    history: History
+    stop: Event = field(default_factory=Event)
+
+    def run_publisher(
+        self, router: Router, service: Service, publish_count: int
+    ) -> None:
+        for sequence in range(1, publish_count + 1):
+            record = {
+                "entry_points": [{"gateway": router.key, "tunnel_id": sequence}],
+                "options": {"id": f"{service.key[:8]}-{sequence}"},
+            }
+            self.history.publishes.append(router.client.publish_record(service, record))
+            if self.stop.wait(PUBLISH_INTERVAL_SECONDS):
+                return
+
+    def run_reader(self, client: ApiClient, services: list[Service], seed: str) -> None:
+        generator = random.Random(seed)
+        zipf_weights = [1 / rank for rank in range(1, len(services) + 1)]
+        while not self.stop.wait(LOOKUP_INTERVAL_SECONDS):
+            (service,) = generator.choices(services, zipf_weights)
+            self.history.lookups.append(client.look_up_record(service))
+
+    def take_snapshots(self, routers: list[Router]) -> None:
+        while not self.stop.wait(SNAPSHOT_INTERVAL_SECONDS):
+            start_time = time.time()
+            stores = [
+                router.store.read_versions() if router.is_floodfill else None
+                for router in routers
+            ]
+            self.history.snapshots.append(Snapshot(start_time, time.time(), stores))
