@@ -8,7 +8,7 @@ of 20 to 65. Traffic includes IP and UDP headers.
 
 `scenarios/full-size.toml`: 60,000 routers, 2,500 floodfills of which 5% are silent, and 150,000 services. All keys rotate
 in the middle of the 120 measured seconds. On 12 threads the 231 virtual seconds took 12.4 minutes, and checking the
-history's 475 million events took 2.1 more.
+history's 475 million events took 2.1 more. The record limit was still 10,000.
 
 | Measure | Result |
 |---|---|
@@ -26,7 +26,7 @@ history's 475 million events took 2.1 more.
 
 The counters show 15 isolations although nothing was partitioned. They failed no operation and were not traced.
 
-## The record limit is too low
+## The record limit was too low
 
 The same run refused 366,428 store queries for lack of proof of work. A floodfill charges for new keys above half of its
 record limit. The limit of 10,000 looked ample beside the mean of 1,120 records, but seniors hold more, and XOR distance
@@ -38,8 +38,7 @@ divides keys unevenly. Placing 210,000 random keys on 2,500 random positions giv
 | 2 | 800 | 2,017 | 3,373 | 144 |
 | 3 | 810 | 2,017 | 5,018 | 146 |
 
-The default remains 10,000; `max_record_count = 20000` avoids the charge.
-The scenario at a tenth of its size, with 400 lookups a second:
+The default is now 20,000. The scenario at a tenth of its size, with 400 lookups a second:
 
 | Record limit | Unpaid stores | Publish p99 | Slowest publish | Unconfirmed of 15,000 publishes |
 |---|---|---|---|---|
@@ -110,8 +109,8 @@ These are calculated from the figures above and the protocol's constants.
 
 | Limit | Reached at | Beyond it |
 |---|---|---|
-| Free stores: 5,000 records | 150,000 to 255,000 services on 2,500 floodfills, with rotations spread | Publishers pay proof of work on the fullest seniors. |
-| `max_record_count`: 10,000 | 360,000 to 570,000 services | Those seniors refuse new keys. For 1.5 million they hold 25,000 to 37,000 records in about 42 MB at most, and need a limit of 75,000. |
+| Free stores: 10,000 records | 360,000 to 570,000 services on 2,500 floodfills, with rotations spread | Publishers pay proof of work on the fullest seniors. |
+| `max_record_count`: 20,000 | 780,000 to 1.2 million services | Those seniors refuse new keys. For 1.5 million they hold 25,000 to 37,000 records in about 42 MB at most, and need a limit of 75,000. |
 | A senior's uplink | Measured above: 295 KB/s at 600 services and 5 publishes a second per floodfill | Only more floodfills reduce it. |
 | Every floodfill probes every departed one | About 45 bytes/s per departure a minute: 4.5 KB/s at 25,000 floodfills, without roster downloads | This and the work per roster change grow linearly per router. |
 | 8,192 candidates | 8,192 new floodfills per probation of 24 hours | Newcomers wait. |

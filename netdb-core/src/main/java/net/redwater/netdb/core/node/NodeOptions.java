@@ -24,7 +24,12 @@ public record NodeOptions(
         int maxKeyQueriesPerSecond,
         MembershipCache membershipCache) {
     public static final long UNLIMITED_BANDWIDTH = LoadControl.UNLIMITED_BANDWIDTH;
-    public static final int DEFAULT_MAX_RECORD_COUNT = 10_000;
+
+    /**
+     * New keys cost proof of work above half of the limit, and the busiest senior of the target network holds up to 5,000
+     * records, or twice that when all keys rotate at once (journal/full-size-simulation.md).
+     */
+    public static final int DEFAULT_MAX_RECORD_COUNT = 20_000;
 
     /** About a third of what one dedicated core answers. */
     public static final int DEFAULT_MAX_KEY_QUERIES_PER_SECOND = 4000;
