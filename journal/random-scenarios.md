@@ -60,8 +60,8 @@ same floodfill as first hop, which is then never asked (R11).
 | Draw more standby first hops while isolated | Not built. Whoever controls the uplink could choose a first hop that later becomes sticky. |
 | Ping floodfills and build through the responders | Chosen. They already see routers' addresses, and promise 1's precondition implies that some are reachable. It costs a timing signal; a disconnected router sends 2.4 KB/s in all. |
 
-- **The checker** demanded lookups of a router whose side had 3 routers (seed 262). No path of 3 relays exists there. Such
-  readers are now exempt, and still count as healthy replicas.
+- **The checker** demanded lookups of a router whose side had 3 routers (seed 262). No path of 3 relays exists there. We
+  exempted such readers, but an independent review found that this excused their wrong answers too, so we took it back.
 - **Seed 5239** made only 3 attempts, 4 s apart, which is the hedge delay of a proxy attempt. An attempt is now repeated
   when the pool has withdrawn its tunnel and reports another.
 - **Cold starts** kept floodfills as relays until the regular refresh, because 18 sampled floodfills counted as a complete

@@ -11,18 +11,12 @@ import net.redwater.netdb.testbed.history.PublishHistory;
 /** What the checker knows to be true: the scenario's routers and faults, and the publishes of all hosts. */
 final class GroundTruth {
     private final List<RouterTimeline> routers;
-    private final Map<Integer, List<FaultInterval>> pathOutages;
     private final KeySpace keySpace;
     private final FloodfillTrie floodfills;
     private final Map<KeyId, KeyHistory> publishedKeys = new LinkedHashMap<>();
 
-    /** {@code routers} is ordered by router index. {@code pathOutages} affect a router as a client, not as a replica. */
-    GroundTruth(
-            List<RouterTimeline> routers,
-            Map<Integer, List<FaultInterval>> pathOutages,
-            KeySpace keySpace,
-            PublishHistory publishes) {
-        this.pathOutages = pathOutages;
+    /** {@code routers} is ordered by router index. */
+    GroundTruth(List<RouterTimeline> routers, KeySpace keySpace, PublishHistory publishes) {
         RemovalEstimator estimator = new RemovalEstimator(routers);
         this.routers = routers.stream()
                 .map(router -> router.withRemovals(estimator.estimateRemovals(router)))
@@ -38,11 +32,9 @@ final class GroundTruth {
         return routers.get(routerIndex);
     }
 
-    /** Returns whether the router of {@code operation} was running and could reach 3 other routers throughout it. */
+    /** Returns whether the router of {@code operation} was running and reachable throughout it. */
     boolean isConnected(Operation operation) {
-        return !getRouter(operation.routerIndex()).isDisconnected(operation.scheduledMicros(), operation.endMicros())
-                && pathOutages.getOrDefault(operation.routerIndex(), List.of()).stream()
-                        .noneMatch(outage -> outage.overlaps(operation.scheduledMicros(), operation.endMicros()));
+        return !getRouter(operation.routerIndex()).isDisconnected(operation.scheduledMicros(), operation.endMicros());
     }
 
     KeySpace getKeySpace() {

@@ -44,8 +44,7 @@ public final class HistoryChecker {
             PublishHistory publishes,
             long clockAllowanceMicros) {
         PlanTranslator translator = new PlanTranslator(plan, measuredStartMicros);
-        GroundTruth truth = new GroundTruth(
-                translator.createTimelines(), translator.createPathOutages(), new PlannedKeySpace(plan), publishes);
+        GroundTruth truth = new GroundTruth(translator.createTimelines(), new PlannedKeySpace(plan), publishes);
         return new HistoryChecker(truth, translator.createMeasurement(clockAllowanceMicros)).checkHost(history);
     }
 

@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 import net.redwater.netdb.testbed.plan.Group;
 import net.redwater.netdb.testbed.scenario.Interval;
 
@@ -21,25 +19,6 @@ final class PartitionResolver {
 
     /** Returns the routers that are cut off, for each interval in which the set of partitions is constant. */
     static List<Group> findCutOffGroups(List<Group> partitions, int routerCount, BitSet floodfillIndexes) {
-        return mapIntervals(partitions, active -> findCutOffRouters(active, routerCount, floodfillIndexes));
-    }
-
-    /** Returns, for the same intervals, the routers whose component has fewer other routers than a tunnel has relays. */
-    static List<Group> findGroupsWithoutPath(List<Group> partitions, int routerCount) {
-        return mapIntervals(partitions, active -> {
-            BitSet indexes = new BitSet();
-            IntStream.range(0, routerCount)
-                    .boxed()
-                    .collect(Collectors.groupingBy(index -> getComponent(active, index)))
-                    .values()
-                    .stream()
-                    .filter(members -> members.size() <= TunnelLimits.RELAY_COUNT)
-                    .forEach(members -> members.forEach(indexes::set));
-            return indexes;
-        });
-    }
-
-    private static List<Group> mapIntervals(List<Group> partitions, Function<List<Group>, BitSet> routerSelector) {
         long[] bounds = partitions.stream()
                 .flatMapToLong(group -> LongStream.of(
                         group.interval().fromMillis(), group.interval().untilMillis()))
@@ -52,7 +31,7 @@ final class PartitionResolver {
             List<Group> active = partitions.stream()
                     .filter(group -> group.interval().contains(interval.fromMillis()))
                     .toList();
-            groups.add(new Group(interval, routerSelector.apply(active)));
+            groups.add(new Group(interval, findCutOffRouters(active, routerCount, floodfillIndexes)));
         }
         return groups;
     }

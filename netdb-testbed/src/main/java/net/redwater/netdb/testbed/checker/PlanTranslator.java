@@ -3,9 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Group;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -41,19 +39,6 @@ final class PlanTranslator {
 
     List<RouterTimeline> createTimelines() {
         return plan.getRouters().stream().map(this::createTimeline).toList();
-    }
-
-    /** Returns, by router index, the periods in which partitions leave too few routers for any tunnel. */
-    Map<Integer, List<FaultInterval>> createPathOutages() {
-        Map<Integer, List<FaultInterval>> outages = new HashMap<>();
-        for (Group group : PartitionResolver.findGroupsWithoutPath(
-                plan.getPartitions(), plan.getRouters().size())) {
-            FaultInterval outage = createFault(FaultInterval.Kind.UNREACHABLE, group.interval(), "without a path");
-            group.memberIndexes().stream()
-                    .forEach(index -> outages.computeIfAbsent(index, unused -> new ArrayList<>())
-                            .add(outage));
-        }
-        return outages;
     }
 
     Measurement createMeasurement(long clockAllowanceMicros) {

@@ -25,13 +25,6 @@ class PartitionResolverTest {
                 .containsExactly(createGroup(0, 10, 0, 3), createGroup(10, 20, 0, 10), createGroup(20, 30, 3, 6));
     }
 
-    @Test
-    void onlyComponentsOfAtMostThreeRoutersHaveNoPath() {
-        List<Group> partitions = List.of(createGroup(0, 10, 0, 3), createGroup(0, 10, 3, 7));
-
-        assertThat(PartitionResolver.findGroupsWithoutPath(partitions, 20)).containsExactly(createGroup(0, 10, 0, 3));
-    }
-
     /** The network has 10 routers, all floodfills. */
     private static List<Group> resolvePartitions(Group... partitions) {
         return PartitionResolver.findCutOffGroups(

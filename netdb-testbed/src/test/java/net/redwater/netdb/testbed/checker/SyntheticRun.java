@@ -137,7 +137,7 @@ final class SyntheticRun {
 
     private PartialReport checkHistory(HostHistory host, long clockAllowanceMicros, List<Target> targets) {
         return new HistoryChecker(
-                        new GroundTruth(routers, Map.of(), KEY_SPACE, host.getPublishes()),
+                        new GroundTruth(routers, KEY_SPACE, host.getPublishes()),
                         new Measurement(toMicros(0), 1000, clockAllowanceMicros, targets))
                 .checkHost(host);
     }
