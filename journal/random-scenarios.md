@@ -62,6 +62,9 @@ same floodfill as first hop, which is then never asked (R11).
 
 - **The checker** demanded lookups of a router whose side had 3 routers (seed 262). No path of 3 relays exists there. We
   exempted such readers, but an independent review found that this excused their wrong answers too, so we took it back.
+- **The first fallback drew last relays from the responders**, so each had just seen the origin's address. They are now drawn from
+  the whole table, less those found silent. That changes nothing up to 33 floodfills, where the signal remains. Its effect on
+  availability in a large split is not measured.
 - **Seed 5239** made only 3 attempts, 4 s apart, which is the hedge delay of a proxy attempt. An attempt is now repeated
   when the pool has withdrawn its tunnel and reports another.
 - **Cold starts** kept floodfills as relays until the regular refresh, because 18 sampled floodfills counted as a complete

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
@@ -23,12 +24,15 @@ class RepublishingTest {
     void republishesAndWarnsBeforeLapseOnceNetworkIsGone(@TempDir Path directory) throws Exception {
         BlockingQueue<PublishResult.Saved> savedResults = new LinkedBlockingQueue<>();
         BlockingQueue<Instant> warnings = new LinkedBlockingQueue<>();
+        AtomicInteger saveCount = new AtomicInteger();
         PublicationObserver observer = new PublicationObserver() {
             @Override
             public void handleResult(PublishResult result) {
                 if (result instanceof PublishResult.Saved saved) {
                     // Events arrive in order, so this discards exactly the warnings about earlier versions.
-                    warnings.clear();
+                    if (saveCount.incrementAndGet() <= 2) {
+                        warnings.clear();
+                    }
                     savedResults.add(saved);
                 }
             }

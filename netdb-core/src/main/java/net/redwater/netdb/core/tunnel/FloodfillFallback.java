@@ -41,7 +41,8 @@ final class FloodfillFallback {
                 paths.stream().map(TunnelPath::getLastRelay).toList();
         return selectHops(responders).stream()
                 .min(Comparator.comparingInt(hop -> Collections.frequency(usedHops, hop)))
-                .map(hop -> selector.selectFallbackPath(hop, responders, usedLastRelays))
+                .map(hop ->
+                        selector.selectFallbackPath(hop, responders, survey.getLastRelayCandidates(), usedLastRelays))
                 .orElse(null);
     }
 

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -27,6 +28,7 @@ final class FloodfillSurvey {
     private final MembershipView membership;
     private final Channel channel;
     private List<Contact> responders = List.of();
+    private Set<Contact> surveyed = Set.of();
     private long lastStartMillis = FirstHop.NEVER;
     private long expiryMillis = FirstHop.NEVER;
 
@@ -42,6 +44,18 @@ final class FloodfillSurvey {
         return environment.clock().getMonotonicMillis() < expiryMillis ? responders : List.of();
     }
 
+    /**
+     * Returns every other floodfill that the last survey did not find silent. If last relays were drawn from the responders
+     * alone, each could take the source of a recent ping for the tunnel's origin (R11).
+     */
+    List<Contact> getLastRelayCandidates() {
+        Stream<Contact> others = membership.getTable().getFloodfills().stream()
+                .map(Floodfill::contact)
+                .filter(contact ->
+                        !surveyed.contains(contact) && !contact.routerKey().equals(ownKey));
+        return Stream.concat(responders.stream(), others).toList();
+    }
+
     void refreshIfDue() {
         long nowMillis = environment.clock().getMonotonicMillis();
         if (nowMillis - lastStartMillis < MIN_INTERVAL_MILLIS) {
@@ -49,12 +63,14 @@ final class FloodfillSurvey {
         }
         lastStartMillis = nowMillis;
         byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
-        List<Request.Target> targets = selectFloodfills().stream()
+        Set<Contact> selection = selectFloodfills();
+        List<Request.Target> targets = selection.stream()
                 .map(floodfill -> new Request.Target(floodfill, payload, false))
                 .toList();
         channel.send(new Request(targets, List.of(), 0, null, false, TIMEOUT_MILLIS), response -> {
             responders =
                     response.replies().stream().map(Response.Reply::floodfill).toList();
+            surveyed = selection;
             expiryMillis = nowMillis + MAX_AGE_MILLIS;
         });
     }

@@ -73,16 +73,17 @@ final class RelaySelector {
         return new TunnelPath(firstHop, List.copyOf(path), sampleSize, false);
     }
 
-    /** Returns a path through {@code floodfills} that ends outside {@code usedLastRelays} if it can, or null. */
+    /** Returns a path through the given floodfills that ends outside {@code usedLastRelays} if it can, or null. */
     @Nullable
-    TunnelPath selectFallbackPath(FirstHop firstHop, List<Contact> floodfills, List<Contact> usedLastRelays) {
+    TunnelPath selectFallbackPath(
+            FirstHop firstHop, List<Contact> middleRelays, List<Contact> lastRelays, List<Contact> usedLastRelays) {
         Contact first = firstHop.getContact();
-        List<Contact> candidates = filterRelays(floodfills, relay -> isCompatible(relay, List.of(first)));
+        List<Contact> candidates = filterRelays(lastRelays, relay -> isCompatible(relay, List.of(first)));
         Contact last = drawRelay(preferRelays(candidates, relay -> !usedLastRelays.contains(relay)));
         if (last == null) {
             return null;
         }
-        Contact middle = drawRelay(filterRelays(candidates, relay -> isCompatible(relay, List.of(last))));
+        Contact middle = drawRelay(filterRelays(middleRelays, relay -> isCompatible(relay, List.of(first, last))));
         return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
     }
 
