@@ -1,0 +1,118 @@
+# Real machines
+
+**The full-size run failed.** `redwater.toml` overloaded 1,000 one-core machines, and was stopped early. Overload is
+metastable on such machines: once a few saturate, retries saturate the others. That is not fixed.
+
+All machines were virtual, with one AMD EPYC core, 4 GiB and an MTU of 1,500. Their speeds vary by up to a factor of 2,
+and their network is tunnelled by processes on the same core, which cost about as much as the routers. Smaller runs
+scale `redwater.toml` to the same 20 routers, 150 services and 40 lookups a second per machine, with its links, silent
+floodfills and churn. Every figure is from one run.
+
+## The full-size run
+
+Commit 0072672, the unchanged scenario, JDK 25 and the settings for small machines in docs/multi-host.md with a key
+rate of 200. At this size the machines' network delays a first packet to a peer, so until the early warmup each
+machine also sent one datagram to every other every 20 s. Grinding the Sybils took 51 s on 8 cores. A host derived the
+plan without its Sybils in 5 s.
+
+**First launch.** Copying one file to all machines took 4 minutes instead of the 40 s that we allowed, so the hosts began
+after the setup. 20,000 routers without a table then asked the 16 seeds, whose machines spent about 90% of their core
+outside the JVM and dropped 140,000 to 290,000 datagrams each within 30 s (4 sampled). `run-host` now refuses so late a
+start. The seeds' vulnerability to a mass join remains.
+
+**Second launch.** ![Timeline](../docs/images/redwater.svg)
+
+| Time | Phase | Services saved | Lookups ended, failed | Median machine: CPU, datagrams sent/s | Machines over 250 ms late |
+|---|---|---|---|---|---|
+| 60 s | routers started | 0 | | 28%, 101 | 0 |
+| 80 s | first publishes | 44,925 | | 74%, 1,057 | 38 |
+| 110 s | first publishes | 116,903 | | 89%, 1,708 | 175 |
+| 160 s | end of setup | 138,863 | | 52%, 731 | 83 |
+| 190 s | warmup, under half the rate | 139,530 | 109,333, 9,106 | 96%, 2,130 | 359 |
+| 220 s | end of warmup | 139,863 | 872,857, 410,936 | 100%, 2,546 | 571 |
+| 300 s | measured part | 139,938 | 3,989,222, 2,928,432 | 100%, 3,284 | 851 |
+
+Of 39,000 lookups a second, 81% failed in the first 80 s of the measured part, and 96% at their end. The median JVM used
+0.3 cores. We stopped there, before any Sybil or the rotation, so no history was checked and there are no latencies.
+The table comes from progress lines and the kernels' counters.
+
+It began in the setup, whose 2,800 publishes a second, each to two epochs, are 4.5 times the scenario's store rate. The
+72 machines that dropped datagrams at its end had been at 95% CPU with 20% stolen time early on, against 74% and 6% for
+the others. They stayed saturated after the first publishes ended, and 7% of the services were never saved. We suspect
+that those services' retries kept their replicas saturated, but did not trace it. A setup of 160 s was too short.
+Whether a longer one would carry the lookups is unknown. Up to 7 machines also had faulty links.
+
+## Smaller runs afterwards
+
+Commit 71eaf97, with a key rate of 400. None passed.
+
+| | 100 machines: Sybils and rotation | 100 machines: faults from outside | 20 machines: all lose power |
+|---|---|---|---|
+| Setup, measured part | 220 s, 240 s | 160 s, 300 s | 160 s, 300 s |
+| Before the first event | 40 s without a failure | 20 s without a failure | 30 s without a failure |
+| Lookups, failed | 959,551, 370,781 | 1,198,958, 251,830 | 232,810, 26,103 |
+| p99, maximum | 11.5 s, 22.5 s | 10.5 s, 19.8 s | 10.4 s, 14.3 s |
+| p99 of the worst 10 s | 13.4 s | 12.8 s | 12.8 s |
+| Violations of promises 1, 3 | 230,616, 3,021 | 184,488, 9,136 | 15,410, 0 |
+| Checks of acknowledgements, losses | 13,932,213, 0 | 8,305,219, 0 | 1,629,677, 0 |
+| JVM CPU: median, busiest | 30%, 34% | 25%, 30% | 21%, 24% |
+| Median machine's CPU: first, last 30 s | 53%, 98% | 53%, 87% | 49%, not measured |
+
+**Sybils.** Failures began within a second of the arrival of 60 fresh Sybils at 40 s, also for keys that were no target,
+and never ended. We did not find out why; fresh Sybils should change nothing, so this may be a defect of its own. The
+rotation at 120 s and 60 aged Sybils at 160 s made it worse. Failed lookups by target rank: 1, 24,397 of 47,170; 30, 707
+of 1,524; 1,000, 20 of 43; 2, 9,399 of 9,471; 40, 378 of 483; 2,000, 7 of 11. None of those was stale; 9 other
+lookups, outside the precondition, were.
+
+**Faults.** One machine's power loss and another's pause failed 121 lookups. A partition of 5 machines for 15 s, at 83 s,
+started an overload that rose sharply when it healed, and did not end. The one-way partition, slow disk, clock steps,
+emptied databases, and delay and loss between sites therefore met an overloaded network. No machine was really
+replaced, because the checker needs its history.
+
+**Power loss.** 70% of the services had retired, so that republishing could not hide a loss. Lookups failed for about
+60 s after the restart, and none in the remaining 200 s. Before the changes below there was no recovery within 70 s.
+
+## Rehearsals
+
+| Machines | Change or test | Result |
+|---|---|---|
+| 20 | Setup of 45 s | Saturated for good: at most 10% of a host's services saved, every lookup failed. |
+| 20 | Setup of 150 s, 1 ms timers, mixed JVMs | 0 of 32,089 failed, no violation. p99 837 ms, 1.25 times the floor. 31 datagrams a lookup. Median JVM 31% CPU. |
+| 20 | Faults from outside, one after another | Routers of a restarted machine were without a current table 16 s later: promise 1. |
+| | Then all lose power | No loss in 1,366,369 checks of acknowledgements. No recovery within 70 s: 32,982 violations of promise 1 and 113 of promise 3 in the run. |
+| 80 | One key steps to 1,000 lookups/s | All saturated within 15 s, at 3 times the datagrams. 226,861 of 312,448 failed; 191,051 violations of promise 1, 23 of promise 3. |
+| 20 | Setup of 45 s, deferring work under lag (a7d5def) | Recovered on the one host that we looked at. Stopped early, unchecked. |
+| 100 | Also referring by rate, at 250/s; one key at about 450/s | 0 of its 4,666 lookups failed, p99 1,526 ms. |
+| | Then a step to 1,000/s, Sybils, faults and the rotation | Saturated at the step. 214,448 of 399,609 failed; 128,264 violations of promise 1, 26 of promise 3. |
+
+No checked run violated promise 2, promise 4, anonymity or confirmed reads.
+
+## What we changed
+
+| Change | Gain by itself |
+|---|---|
+| Timers in batches of 10 ms | Three machines went from 60, 69 and 57% CPU to 48, 53 and 45%. Confounded: their JVM options changed too, and their code was warmer. The median lookup took 520 ms instead of 513. |
+| Referral by a key's query rate | Before, only bandwidth caused referrals, and this scenario has no limit. It did not survive the step above. |
+| After lag, hedges cost retry budget | Not measured alone. The saturated full-size run sent 2,500 to 3,300 datagrams/s a machine, the earlier runs 4,000 to 5,000. It does not end the overload. |
+| Restarted hosts get no initial table | Fidelity: a production router has none. |
+
+JVM options were compared side by side in one run, as the event loop's share of the core on two machines each:
+
+| JVM, with the serial collector | Event loop |
+|---|---|
+| JDK 17 | 16%, 21% |
+| JDK 25 | 22%, 24% |
+| JDK 25, C1 only | 30%, 36% |
+| JDK 25, less inlining (chosen) | 23%, 24% |
+
+Only the loss of C1 exceeds the differences between machines. We chose less inlining in the hope of shorter
+compilations, after C2 took 35% of one machine under full load. Collectors were not compared in a healthy run.
+
+Our wrong guess was that 130 µs a datagram would leave a machine mostly idle. At 1,400 datagrams a second it is 50 to 70%
+busy, and a slow one over 90%. Next we would budget retransmissions and store retries by the peer's silence instead of
+by local lag, and count datagrams by type in a saturated run, which no run here did.
+
+## Random scenarios
+
+`scenario explore` ran seeds 1 to 10,000 on 4d61f82 in under 3 minutes on 128 cores. 565 failed, all on promise 1: 437
+even splits, 121 mass outages and 7 others.
