@@ -56,3 +56,4 @@ each decision; [docs](../docs) has the current ones.
 - [What the history checker may know](history-checker.md)
 - [What random scenarios found](random-scenarios.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
+- [An independent check of the four promises](independent-check.md)

@@ -83,9 +83,9 @@ class ApiClient:
             start_time=start_time,
             end_time=time.time(),
             status=reply["status"],
-            version=reply.get("version", 0),
+            version=reply.get("version") or 0,
             expiry_time=datetime.fromisoformat(expiry).timestamp() if expiry else 0,
             content=encode_content(body or reply),
-            confirmed=reply.get("confirmed", False),
-            message=reply.get("message", ""),
+            confirmed=bool(reply.get("confirmed")),
+            message=reply.get("message") or "",
         )
