@@ -45,6 +45,7 @@ each decision; [docs](../docs) has the current ones.
 - [CPU per lookup: the baseline, the profile, and a missed target](cpu-per-lookup.md)
 - [The options of a lookup, each by itself](lookup-options.md)
 - [Interfaces, memory, joining and a mass crash](interface-timings.md)
+- [Runs on real machines](real-machines.md)
 - [The full-size simulation, and where the design ends](full-size-simulation.md)
 
 ## Testing

@@ -69,3 +69,12 @@ same floodfill as first hop, which is then never asked (R11).
   when the pool has withdrawn its tunnel and reports another.
 - **Cold starts** kept floodfills as relays until the regular refresh, because 18 sampled floodfills counted as a complete
   sample.
+
+## The second run of all 10,000 seeds
+
+On `b3a8ed9`, 34 seeds violate promise 1 and none violates anything else. The first violation is `UNAVAILABLE` in 33. In 9222 it is
+`REJECTED`: the reader had seen a newer version than the replicas that answered. That commit still had the exemption above, so
+seed 262 and its kind come on top. The seeds:
+
+414, 646, 787, 1083, 1499, 1571, 1798, 2190, 2251, 2371, 3083, 3307, 3550, 3649, 3779, 4139, 4814, 5278, 6030, 6035,
+6611, 6870, 6939, 7163, 7171, 7195, 7883, 8134, 8587, 8819, 8923, 9163, 9222, 9294.

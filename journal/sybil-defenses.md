@@ -92,3 +92,9 @@ Still open: established floodfills are not limited per prefix, so one prefix add
   reference with the rotation is 0.98 times the one without on average, and higher in 14 cases, so the limit is no looser. The
   ratios have a mean of 0.99 instead of 0.98, a standard deviation of 0.06 instead of 0.08, and a maximum of 1.08 instead of
   1.15. The other 32 cases have the same reference as before.
+
+## On real sockets
+
+`sybil.toml` on one 32-core machine, commit `fc5028d`: 0 of 479,479 lookups failed, and there was no violation or stale answer. The
+targets' p99 was 964, 952 and 891 ms with fresh Sybils, and 1,221, 949 and 2,705 ms with aged ones. 53 of 23,921 publishes failed.
+On one-core machines, however, the arrival of fresh Sybils started a lasting overload ([real-machines.md](real-machines.md)).
