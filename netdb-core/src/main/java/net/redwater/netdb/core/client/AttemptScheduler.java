@@ -71,7 +71,7 @@ final class AttemptScheduler {
         context.retryBudget().recordOperation();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
         demand = context.tunnels().addDemand(() -> {
-            if ((waitingForTunnel || isHedgeUnanswered() || hasLatestTunnelFailed()) && !stopped) {
+            if ((waitingForTunnel || isLatestAttemptLost()) && !stopped) {
                 sendAttempt();
             }
         });
@@ -190,24 +190,18 @@ final class AttemptScheduler {
         }
     }
 
-    /** When a hedge is unanswered too, a new tunnel probably replaces the failed ones, and is worth trying at once. */
-    private boolean isHedgeUnanswered() {
+    /** Returns whether a new tunnel is worth trying at once, instead of awaiting the latest attempt. */
+    private boolean isLatestAttemptLost() {
         int attemptCount = sentAttempts.size();
-        if (attemptCount < 2 || attemptCount >= MAX_ATTEMPT_COUNT) {
+        if (attemptCount == 0 || attemptCount >= MAX_ATTEMPT_COUNT) {
             return false;
         }
         SentAttempt latest = sentAttempts.get(attemptCount - 1);
-        return !latest.answered
+        // When a hedge is unanswered too, the new tunnel probably replaces the failed ones.
+        boolean lateHedge = attemptCount >= 2
                 && context.getMonotonicMillis() - latest.sentMillis > latest.tunnel.getRoundTripMillis() / 2;
-    }
-
-    /** A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier. */
-    private boolean hasLatestTunnelFailed() {
-        if (sentAttempts.isEmpty() || sentAttempts.size() >= MAX_ATTEMPT_COUNT) {
-            return false;
-        }
-        SentAttempt latest = sentAttempts.get(sentAttempts.size() - 1);
-        return !latest.answered && !context.tunnels().getTunnels().contains(latest.tunnel);
+        // A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier.
+        return !latest.answered && (lateHedge || !context.tunnels().getTunnels().contains(latest.tunnel));
     }
 
     private void scheduleRetry(long minDelayMillis) {

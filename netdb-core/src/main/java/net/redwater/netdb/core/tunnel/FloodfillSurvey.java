@@ -1,11 +1,10 @@
 package net.redwater.netdb.core.tunnel;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -78,14 +77,13 @@ final class FloodfillSurvey {
     /** Keeps the current responders, so that successive surveys accumulate the floodfills of a small side. */
     private Set<Contact> selectFloodfills() {
         Set<Contact> selection = new LinkedHashSet<>(getResponders());
-        List<Floodfill> candidates = new ArrayList<>(membership.getTable().getFloodfills());
-        for (int index = 0; index < candidates.size() && selection.size() < Request.MAX_TARGETS; index++) {
-            Collections.swap(candidates, index, environment.random().nextInt(index, candidates.size()));
-            Contact contact = candidates.get(index).contact();
-            if (!contact.routerKey().equals(ownKey)) {
-                selection.add(contact);
-            }
-        }
+        RandomSelection.selectElements(
+                        environment.random(),
+                        membership.getTable().getFloodfills(),
+                        Request.MAX_TARGETS - selection.size(),
+                        floodfill -> !selection.contains(floodfill.contact())
+                                && !floodfill.contact().routerKey().equals(ownKey))
+                .forEach(floodfill -> selection.add(floodfill.contact()));
         return selection;
     }
 }
