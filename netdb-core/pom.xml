@@ -21,6 +21,13 @@
       <artifactId>conscrypt-openjdk-uber</artifactId>
       <version>2.9.0</version>
     </dependency>
+    <!-- AwsLc calls private methods of exactly this version. -->
+    <dependency>
+      <groupId>software.amazon.cryptools</groupId>
+      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+      <version>2.5.0</version>
+      <classifier>linux-x86_64</classifier>
+    </dependency>
     <dependency>
       <groupId>org.signal.forks</groupId>
       <artifactId>noise-java</artifactId>

@@ -22,6 +22,6 @@ final class PortableX25519Engine implements X25519Engine {
     @Override
     public byte @Nullable [] agree(X25519KeyPair keyPair, byte[] peerPublicKey) {
         byte[] secret = new byte[CryptoSuite.KEY_BYTES];
-        return X25519.calculateAgreement(keyPair.privateKey(), 0, peerPublicKey, 0, secret, 0) ? secret : null;
+        return X25519.calculateAgreement(keyPair.getPrivateKey(), 0, peerPublicKey, 0, secret, 0) ? secret : null;
     }
 }

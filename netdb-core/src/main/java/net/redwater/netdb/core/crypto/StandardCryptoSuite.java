@@ -4,35 +4,27 @@ import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
 import java.util.random.RandomGenerator;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
 import javax.crypto.Mac;
-import javax.crypto.spec.ChaCha20ParameterSpec;
-import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
-import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The production primitives. Ed25519 always comes from Bouncy Castle: libraries disagree about signatures with
- * low-order components, and all routers must agree on which records are valid. The symmetric primitives are the JDK's.
+ * The production primitives, each from the fastest library that the platform has; all give the same results. Native
+ * libraries are loaded on first use, so that commands that only derive or sign start faster.
  */
 public final class StandardCryptoSuite implements CryptoSuite {
     private static final String HMAC_ALGORITHM = "HmacSHA256";
 
     private final MessageDigest digest;
     private final Mac mac;
-    private final ChaChaCipher aeadCipher;
-    private final ChaChaCipher streamCipher;
+    private @Nullable ChaChaEngine chaChaEngine;
     private @Nullable X25519Engine x25519Engine;
 
     public StandardCryptoSuite() {
         try {
             digest = MessageDigest.getInstance("SHA-256");
             mac = Mac.getInstance(HMAC_ALGORITHM);
-            aeadCipher = new ChaChaCipher("ChaCha20-Poly1305", IvParameterSpec::new);
-            streamCipher = new ChaChaCipher("ChaCha20", nonce -> new ChaCha20ParameterSpec(nonce, 0));
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("the JDK lacks a required algorithm", exception);
         }
@@ -75,9 +67,7 @@ public final class StandardCryptoSuite implements CryptoSuite {
 
     @Override
     public boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
-        return publicKey.length == KEY_BYTES
-                && signature.length == SIGNATURE_BYTES
-                && Ed25519.verify(signature, 0, publicKey, 0, message, 0, message.length);
+        return Ed25519Verifier.verifySignature(publicKey, message, signature);
     }
 
     @Override
@@ -97,49 +87,39 @@ public final class StandardCryptoSuite implements CryptoSuite {
 
     @Override
     public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
-        try {
-            Cipher cipher = aeadCipher.initialize(Cipher.ENCRYPT_MODE, key, nonce);
-            cipher.updateAAD(associatedData);
-            return cipher.doFinal(plaintext);
-        } catch (GeneralSecurityException exception) {
-            throw createCipherFailure(key, exception);
-        }
+        return getChaChaEngine().seal(key, nonce, associatedData, plaintext);
     }
 
     @Override
     public byte @Nullable [] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext) {
-        if (ciphertext.length < TAG_BYTES) {
-            return null;
-        }
-        try {
-            Cipher cipher = aeadCipher.initialize(Cipher.DECRYPT_MODE, key, nonce);
-            cipher.updateAAD(associatedData);
-            return cipher.doFinal(ciphertext);
-        } catch (AEADBadTagException exception) {
-            return null;
-        } catch (GeneralSecurityException exception) {
-            throw createCipherFailure(key, exception);
-        }
+        return getChaChaEngine().open(key, nonce, associatedData, ciphertext);
     }
 
     @Override
     public void applyKeystream(byte[] key, long nonce, byte[] data, int offset, int length) {
-        try {
-            streamCipher.initialize(Cipher.ENCRYPT_MODE, key, nonce).doFinal(data, offset, length, data, offset);
-        } catch (GeneralSecurityException exception) {
-            throw createCipherFailure(key, exception);
-        }
+        getChaChaEngine().applyKeystream(key, nonce, data, offset, length);
     }
 
-    /** Loads the native library on first use, so that commands that only derive or sign start faster. */
+    private ChaChaEngine getChaChaEngine() {
+        if (chaChaEngine == null) {
+            chaChaEngine = new ChaChaEngine(ConscryptProvider.INSTANCE);
+        }
+        return chaChaEngine;
+    }
+
     private X25519Engine getX25519Engine() {
         if (x25519Engine == null) {
-            x25519Engine = Conscrypt.isAvailable() ? new NativeX25519Engine() : new PortableX25519Engine();
+            x25519Engine = createX25519Engine();
         }
         return x25519Engine;
     }
 
-    private static IllegalArgumentException createCipherFailure(byte[] key, GeneralSecurityException cause) {
-        return new IllegalArgumentException("ChaCha20 failed with a key of " + key.length + " bytes", cause);
+    private static X25519Engine createX25519Engine() {
+        if (AwsLc.INSTANCE != null) {
+            return new AwsLcX25519Engine(AwsLc.INSTANCE);
+        }
+        return ConscryptProvider.INSTANCE != null
+                ? new ConscryptX25519Engine(ConscryptProvider.INSTANCE)
+                : new PortableX25519Engine();
     }
 }

@@ -1,7 +1,22 @@
 package net.redwater.netdb.core.crypto;
 
-/** An X25519 key pair as the raw bytes of RFC 7748, which both engines accept. */
-record X25519KeyPair(byte[] privateKey, byte[] publicKey) implements AgreementKeyPair {
+/** An X25519 key pair as the raw bytes of RFC 7748, which all engines accept. */
+final class X25519KeyPair implements AgreementKeyPair {
+    /** AWS-LC's copy of the private key, or 0. It is kept because an import costs a scalar multiplication. */
+    volatile long nativeKeyAddress;
+
+    private final byte[] privateKey;
+    private final byte[] publicKey;
+
+    X25519KeyPair(byte[] privateKey, byte[] publicKey) {
+        this.privateKey = privateKey;
+        this.publicKey = publicKey;
+    }
+
+    byte[] getPrivateKey() {
+        return privateKey;
+    }
+
     @Override
     public byte[] getPublicKey() {
         return publicKey;

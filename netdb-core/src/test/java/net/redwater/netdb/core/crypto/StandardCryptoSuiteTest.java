@@ -62,17 +62,27 @@ class StandardCryptoSuiteTest {
     }
 
     @Test
-    void portableEngineAgreesWithTheDefaultEngine() {
+    void jdkCiphersMatchTheDefaultCiphers() {
+        ChaChaEngine jdkEngine = new ChaChaEngine(null);
         RandomGenerator random = new SplittableRandom(1);
-        X25519Engine portable = new PortableX25519Engine();
-        X25519KeyPair first = portable.generateKeyPair(random);
-        AgreementKeyPair second = crypto.generateAgreementKeyPair(random);
-        byte[] lowOrderKey = new byte[CryptoSuite.KEY_BYTES];
+        for (int length = 0; length < 1300; length += 13) {
+            // Nonces repeat, also with other operations in between.
+            long nonce = random.nextLong(-1, 2);
+            byte[] associatedData = new byte[random.nextInt(3) * 16];
+            byte[] plaintext = new byte[length];
+            random.nextBytes(plaintext);
 
-        assertThat(portable.agree(first, second.getPublicKey()))
-                .isNotNull()
-                .isEqualTo(crypto.agree(second, first.publicKey()));
-        assertThat(portable.agree(first, lowOrderKey)).isNull();
-        assertThat(crypto.agree(second, lowOrderKey)).isNull();
+            byte[] ciphertext = crypto.seal(key, nonce, associatedData, plaintext);
+            assertThat(jdkEngine.seal(key, nonce, associatedData, plaintext)).isEqualTo(ciphertext);
+            assertThat(jdkEngine.open(key, nonce, MESSAGE, ciphertext)).isNull();
+            assertThat(jdkEngine.open(key, nonce, associatedData, ciphertext)).isEqualTo(plaintext);
+            assertThat(crypto.open(key, nonce, MESSAGE, ciphertext)).isNull();
+            assertThat(crypto.open(key, nonce, associatedData, ciphertext)).isEqualTo(plaintext);
+
+            byte[] data = ciphertext.clone();
+            crypto.applyKeystream(key, nonce, data, 5, length);
+            jdkEngine.applyKeystream(key, nonce, data, 5, length);
+            assertThat(data).isEqualTo(ciphertext);
+        }
     }
 }

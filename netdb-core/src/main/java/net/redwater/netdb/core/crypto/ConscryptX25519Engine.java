@@ -7,23 +7,19 @@ import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
 import java.util.random.RandomGenerator;
 import javax.crypto.KeyAgreement;
-import org.conscrypt.Conscrypt;
 import org.conscrypt.OpenSSLX25519PrivateKey;
 import org.conscrypt.OpenSSLX25519PublicKey;
 import org.jspecify.annotations.Nullable;
 
-/** Conscrypt's X25519. Key agreement is most of a lookup's CPU time, and native code more than halves it. */
-final class NativeX25519Engine implements X25519Engine {
-    /** Not installed in the JVM, so that an embedding application keeps its own providers. */
-    private static final Provider PROVIDER = Conscrypt.newProvider();
-
+/** Conscrypt's X25519, for 64-bit ARM, macOS and Windows. It takes under half the time of the portable engine. */
+final class ConscryptX25519Engine implements X25519Engine {
     private final KeyPairGenerator generator;
     private final KeyAgreement agreement;
 
-    NativeX25519Engine() {
+    ConscryptX25519Engine(Provider provider) {
         try {
-            generator = KeyPairGenerator.getInstance("XDH", PROVIDER);
-            agreement = KeyAgreement.getInstance("XDH", PROVIDER);
+            generator = KeyPairGenerator.getInstance("XDH", provider);
+            agreement = KeyAgreement.getInstance("XDH", provider);
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("Conscrypt lacks the algorithm XDH", exception);
         }
@@ -40,7 +36,7 @@ final class NativeX25519Engine implements X25519Engine {
     @Override
     public byte @Nullable [] agree(X25519KeyPair keyPair, byte[] peerPublicKey) {
         try {
-            agreement.init(new OpenSSLX25519PrivateKey(keyPair.privateKey()));
+            agreement.init(new OpenSSLX25519PrivateKey(keyPair.getPrivateKey()));
             agreement.doPhase(new OpenSSLX25519PublicKey(peerPublicKey), true);
             return agreement.generateSecret();
         } catch (InvalidKeyException exception) {

@@ -1,0 +1,83 @@
+package net.redwater.netdb.core.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class X25519EngineTest {
+    /** 0, 1, both points of order 8, and p - 1, p and p + 1. */
+    private static final List<String> LOW_ORDER_KEYS = List.of(
+            "00".repeat(32),
+            "01" + "00".repeat(31),
+            "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+            "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+            "ec" + "ff".repeat(30) + "7f",
+            "ed" + "ff".repeat(30) + "7f",
+            "ee" + "ff".repeat(30) + "7f");
+
+    private final X25519Engine reference = new PortableX25519Engine();
+    private final RandomGenerator random = new SplittableRandom(1);
+
+    static List<X25519Engine> createEngines() {
+        List<X25519Engine> engines = new ArrayList<>(List.of(new PortableX25519Engine()));
+        if (ConscryptProvider.INSTANCE != null) {
+            engines.add(new ConscryptX25519Engine(ConscryptProvider.INSTANCE));
+        }
+        if (AwsLc.INSTANCE != null) {
+            engines.add(new AwsLcX25519Engine(AwsLc.INSTANCE));
+        }
+        return engines;
+    }
+
+    /** Otherwise a dependency update could select a slower engine unnoticed. */
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void loadsBothNativeLibraries() {
+        assertThat(createEngines()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @MethodSource("createEngines")
+    void agreesWithTheReferenceOnGeneratedAndImportedKeys(X25519Engine engine) {
+        X25519KeyPair generated = engine.generateKeyPair(random);
+        X25519KeyPair imported = reference.generateKeyPair(random);
+
+        assertThat(engine.agree(generated, imported.getPublicKey()))
+                .isNotNull()
+                .isEqualTo(engine.agree(imported, generated.getPublicKey()))
+                .isEqualTo(reference.agree(imported, generated.getPublicKey()));
+    }
+
+    /** Half of these keys are on the twist, and half have the unused bit set. */
+    @ParameterizedTest
+    @MethodSource("createEngines")
+    void agreesWithTheReferenceOnArbitraryPeerKeys(X25519Engine engine) {
+        X25519KeyPair keyPair = engine.generateKeyPair(random);
+        byte[] peerKey = HexFormat.of().parseHex("ff".repeat(32));
+        for (int index = 0; index < 100; index++) {
+            assertThat(engine.agree(keyPair, peerKey)).isNotNull().isEqualTo(reference.agree(keyPair, peerKey));
+            random.nextBytes(peerKey);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("createEngines")
+    void rejectsLowOrderKeysAndStaysUsable(X25519Engine engine) {
+        X25519KeyPair keyPair = engine.generateKeyPair(random);
+        for (String peerKey : LOW_ORDER_KEYS) {
+            assertThat(engine.agree(keyPair, HexFormat.of().parseHex(peerKey)))
+                    .as(peerKey)
+                    .isNull();
+            assertThat(engine.agree(keyPair, keyPair.getPublicKey())).isNotNull();
+        }
+    }
+}
