@@ -25,12 +25,26 @@ final class AwsLc {
 
     static final @Nullable AwsLc INSTANCE = loadLibrary();
 
-    private final Method importPrivateKey = findMethod("EvpKeyFactory", "pkcs82Evp");
-    private final Method importPublicKey = findMethod("EvpKeyFactory", "x5092Evp");
-    private final Method encodePublicKey = findMethod("EvpKey", "encodePublicKey");
-    private final Method releaseKey = findMethod("EvpKey", "releaseKey");
-    private final Method agree = findMethod("EvpKeyAgreement", "agree");
-    private final Method verify = findMethod("EvpSignatureRaw", "verifyRaw");
+    private final Method importPrivateKey =
+            findMethod("EvpKeyFactory", "pkcs82Evp", byte[].class, int.class, boolean.class);
+    private final Method importPublicKey = findMethod("EvpKeyFactory", "x5092Evp", byte[].class, int.class);
+    private final Method encodePublicKey = findMethod("EvpKey", "encodePublicKey", long.class);
+    private final Method releaseKey = findMethod("EvpKey", "releaseKey", long.class);
+    private final Method agree = findMethod("EvpKeyAgreement", "agree", long.class, long.class);
+    private final Method verify = findMethod(
+            "EvpSignatureRaw",
+            "verifyRaw",
+            long.class,
+            int.class,
+            boolean.class,
+            long.class,
+            int.class,
+            byte[].class,
+            int.class,
+            int.class,
+            byte[].class,
+            int.class,
+            int.class);
 
     private AwsLc() throws ReflectiveOperationException {}
 
@@ -128,13 +142,10 @@ final class AwsLc {
         }
     }
 
-    private static Method findMethod(String className, String methodName) throws ReflectiveOperationException {
-        for (Method method : Class.forName(ACCP_PACKAGE + className).getDeclaredMethods()) {
-            if (method.getName().equals(methodName)) {
-                method.setAccessible(true);
-                return method;
-            }
-        }
-        throw new NoSuchMethodException(className + "." + methodName);
+    private static Method findMethod(String className, String methodName, Class<?>... parameterTypes)
+            throws ReflectiveOperationException {
+        Method method = Class.forName(ACCP_PACKAGE + className).getDeclaredMethod(methodName, parameterTypes);
+        method.setAccessible(true);
+        return method;
     }
 }
