@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.simulator.ProcessorModel;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testbed.simulator.SimulationOptions;
 import picocli.CommandLine.Command;
@@ -23,13 +24,26 @@ final class ScenarioSimulateCommand implements Callable<Integer> {
     @Option(names = "--real-crypto", description = "Use the production cryptography instead of the fast stand-in.")
     private boolean realCrypto;
 
+    @Option(
+            names = "--host-count",
+            paramLabel = "COUNT",
+            description = "Divide the routers among this many one-core hosts. Default: one host per router.")
+    private int hostCount = ProcessorModel.UNLIMITED.hostCount();
+
+    @Option(
+            names = "--datagram-cost-us",
+            paramLabel = "MICROSECONDS",
+            description = "Processor time of the median host for each datagram sent or received. Default: 0.")
+    private int datagramMicros;
+
     @Mixin
     private ReportOutput output;
 
     @Override
     public Integer call() throws IOException {
         Scenario scenario = scenarioOptions.readScenario();
-        SimulationOptions options = new SimulationOptions(threads.getThreadCount(), realCrypto);
+        SimulationOptions options = new SimulationOptions(
+                threads.getThreadCount(), realCrypto, new ProcessorModel(hostCount, datagramMicros));
         output.createDirectory();
         ScenarioSimulation.Result result =
                 ScenarioSimulation.run(scenario, options, NodeCustomizer.NONE, output::printProgress);

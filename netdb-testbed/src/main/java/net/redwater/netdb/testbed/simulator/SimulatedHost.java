@@ -10,7 +10,6 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.RouterHost;
 import net.redwater.netdb.testbed.driver.ScenarioHost;
 import net.redwater.netdb.testbed.engine.EventEngine;
-import net.redwater.netdb.testbed.engine.LogicalProcess;
 import net.redwater.netdb.testbed.network.SeedMixer;
 import net.redwater.netdb.testbed.plan.Plan;
 
@@ -30,6 +29,7 @@ final class SimulatedHost implements ScenarioHost {
     private final SimulationOptions options;
     private final EventEngine engine;
     private final List<SimulatedRouterHost> routerHosts = new ArrayList<>();
+    private final List<SimulatedProcessor> processors = new ArrayList<>();
     private final Map<Integer, CryptoSuite> cryptoByShard = new HashMap<>();
 
     SimulatedHost(long seed, int routerCount, long minLinkDelayMicros, SimulationOptions options) {
@@ -56,13 +56,19 @@ final class SimulatedHost implements ScenarioHost {
 
     @Override
     public RouterHost createRouterHost(int routerIndex) {
-        LogicalProcess process = engine.createProcess();
+        int processorIndex = getProcessorIndex(routerIndex);
+        if (processorIndex == processors.size()) {
+            processors.add(new SimulatedProcessor(
+                    engine.createProcess(), options.processors().deriveDatagramMicros(seed, processorIndex)));
+        }
+        SimulatedProcessor processor = processors.get(processorIndex);
         SimulatedRouterHost routerHost = new SimulatedRouterHost(
                 this,
                 routerIndex,
-                process,
+                processor,
                 new SplittableRandom(SeedMixer.deriveSeed(seed, routerIndex)),
-                cryptoByShard.computeIfAbsent(process.getShardIndex(), unused -> options.createCrypto()));
+                cryptoByShard.computeIfAbsent(
+                        processor.getProcess().getShardIndex(), unused -> options.createCrypto()));
         routerHosts.add(routerHost);
         return routerHost;
     }
@@ -75,6 +81,11 @@ final class SimulatedHost implements ScenarioHost {
     @Override
     public void stop() {
         engine.close();
+    }
+
+    /** Returns the index of the logical process on which a router runs. */
+    int getProcessorIndex(int routerIndex) {
+        return routerIndex % options.processors().hostCount();
     }
 
     SimulatedRouterHost getRouterHost(int routerIndex) {

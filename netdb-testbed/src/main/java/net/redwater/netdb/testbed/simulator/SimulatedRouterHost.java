@@ -14,6 +14,7 @@ import net.redwater.netdb.testbed.engine.LogicalProcess;
 final class SimulatedRouterHost implements RouterHost {
     private final SimulatedHost network;
     private final int routerIndex;
+    private final SimulatedProcessor processor;
     private final LogicalProcess process;
     private final RandomGenerator random;
     private final CryptoSuite crypto;
@@ -23,12 +24,13 @@ final class SimulatedRouterHost implements RouterHost {
     SimulatedRouterHost(
             SimulatedHost network,
             int routerIndex,
-            LogicalProcess process,
+            SimulatedProcessor processor,
             RandomGenerator random,
             CryptoSuite crypto) {
         this.network = network;
         this.routerIndex = routerIndex;
-        this.process = process;
+        this.processor = processor;
+        this.process = processor.getProcess();
         this.random = random;
         this.crypto = crypto;
     }
@@ -46,9 +48,14 @@ final class SimulatedRouterHost implements RouterHost {
 
     @Override
     public Cancellable scheduleAt(long timeMicros, Runnable task) {
-        TimerEvent timer = new TimerEvent(task);
+        TimerEvent timer = new TimerEvent(processor, task);
         process.scheduleEvent(timeMicros - getTimeMicros(), timer);
         return timer;
+    }
+
+    @Override
+    public long getLagMillis() {
+        return processor.getLagMillis();
     }
 
     @Override
@@ -67,9 +74,10 @@ final class SimulatedRouterHost implements RouterHost {
             throw new IllegalStateException("router " + routerIndex + " sent a datagram of " + datagram.length
                     + " bytes, expected at most " + Transport.MAX_DATAGRAM_BYTES);
         }
+        processor.chargeSentDatagram();
         // Receivers decrypt in place, while senders keep their array for retransmission.
         process.sendEvent(
-                destinationIndex,
+                network.getProcessorIndex(destinationIndex),
                 Math.max(delayMicros, SimulatedHost.MIN_DELAY_MICROS),
                 new DatagramEvent(network, routerIndex, destinationIndex, datagram.clone()));
     }
@@ -104,7 +112,8 @@ final class SimulatedRouterHost implements RouterHost {
 
         @Override
         protected void run() {
-            network.getRouterHost(destinationIndex).receiver.handleDatagram(sourceIndex, datagram);
+            SimulatedRouterHost destination = network.getRouterHost(destinationIndex);
+            destination.processor.receiveDatagram(() -> destination.receiver.handleDatagram(sourceIndex, datagram));
         }
     }
 }

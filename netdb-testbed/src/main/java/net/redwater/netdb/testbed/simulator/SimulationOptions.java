@@ -9,8 +9,9 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
  * @param threadCount the maximum number of threads; it never affects the result
  * @param realCrypto whether to use the production primitives instead of {@link StandInCryptoSuite}. Off by default
  *     because it is slower; turn it on after a change to the use of cryptography (journal/simulator.md)
+ * @param processors what computation costs
  */
-public record SimulationOptions(int threadCount, boolean realCrypto) {
+public record SimulationOptions(int threadCount, boolean realCrypto, ProcessorModel processors) {
     /** Runs on the caller's thread with stand-in cryptography. */
     public static final SimulationOptions SINGLE_THREADED = new SimulationOptions(1, false);
 
@@ -21,6 +22,11 @@ public record SimulationOptions(int threadCount, boolean realCrypto) {
             throw new IllegalArgumentException(
                     "thread count is " + threadCount + ", expected 1 to " + MAX_THREAD_COUNT);
         }
+    }
+
+    /** Creates options with which computation takes no virtual time. */
+    public SimulationOptions(int threadCount, boolean realCrypto) {
+        this(threadCount, realCrypto, ProcessorModel.UNLIMITED);
     }
 
     CryptoSuite createCrypto() {

@@ -6,23 +6,31 @@ import org.jspecify.annotations.Nullable;
 
 /** A scheduled task. Cancelling releases the task at once; the empty event stays queued until it is due. */
 final class TimerEvent extends Event implements Cancellable {
+    private final SimulatedProcessor processor;
     private @Nullable Runnable task;
 
-    TimerEvent(Runnable task) {
+    TimerEvent(SimulatedProcessor processor, Runnable task) {
+        this.processor = processor;
         this.task = task;
     }
 
     @Override
     protected void run() {
-        Runnable dueTask = task;
-        task = null;
-        if (dueTask != null) {
-            dueTask.run();
+        if (task != null) {
+            processor.runTimer(this::runTask);
         }
     }
 
     @Override
     public void cancel() {
         task = null;
+    }
+
+    private void runTask() {
+        Runnable dueTask = task;
+        task = null;
+        if (dueTask != null) {
+            dueTask.run();
+        }
     }
 }
