@@ -31,6 +31,9 @@ final class AttemptScheduler {
 
     /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
     interface Operation {
+        /** Returns whether the floodfill table is recent enough for an attempt (R8). */
+        boolean isTableUsable();
+
         /** Returns the request for {@code attempt}, or null if its tunnel can reach no replica that is needed. */
         @Nullable
         Request createRequest(Attempt attempt);
@@ -118,7 +121,7 @@ final class AttemptScheduler {
             deferAttempt();
             return;
         }
-        Tunnel tunnel = context.membership().isReady() ? selectTunnel() : null;
+        Tunnel tunnel = operation.isTableUsable() ? selectTunnel() : null;
         waitingForTunnel = tunnel == null;
         if (tunnel == null) {
             scheduleAttempt(POLL_INTERVAL_MILLIS);

@@ -20,7 +20,8 @@ record ClientContext(
         TunnelPool tunnels,
         RetryBudget retryBudget,
         WorkBudget workBudget,
-        HotKeys hotKeys) {
+        HotKeys hotKeys,
+        RetainedRecords retainedRecords) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
     }

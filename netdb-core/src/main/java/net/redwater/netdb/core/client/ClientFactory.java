@@ -61,6 +61,7 @@ public final class ClientFactory {
                 tunnels,
                 new RetryBudget(environment.clock()),
                 new WorkBudget(environment.clock()),
-                new HotKeys(environment));
+                new HotKeys(environment),
+                new RetainedRecords());
     }
 }

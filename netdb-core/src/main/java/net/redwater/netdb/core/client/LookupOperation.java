@@ -77,6 +77,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     @Override
+    public boolean isTableUsable() {
+        return context.membership().isReadable();
+    }
+
+    @Override
     public @Nullable Request createRequest(Attempt attempt) {
         ReplicaGroups groups = getGroups();
         Request proxyRequest = proxyAttempts.createRequest(attempt, groups);
@@ -234,18 +239,21 @@ final class LookupOperation implements AttemptScheduler.Operation {
             return false;
         }
         confirmed = verdict == ReadTally.Verdict.CONFIRMED;
-        SignedRecord record = tally.getNewestRecord();
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
         rolledBack = seenVersion.stamp().isNewerThan(tally.getNewestStamp());
-        if (rolledBack && seenVersion.isLive(context.environment().clock())) {
+        SignedRecord record = rolledBack
+                ? context.retainedRecords().findRecord(target.getKey(), seenVersion.stamp())
+                : tally.getNewestRecord();
+        if (record == null && seenVersion.isLive(context.environment().clock())) {
             return false; // An earlier lookup saw a store in progress, which a retry will find on more replicas.
         }
 
-        if (rolledBack || record == null) {
+        if (record == null) {
             finish(new OperationResult.NotFound(confirmed));
             return true;
         }
         scheduler.stop();
+        context.retainedRecords().updateRecord(record, !rolledBack && tally.isNewestRecordReplicated(groups));
         versionSlot.saveVersion(record, durable -> finish(durable ? createResult(record) : createDiskFailure()));
         if (!finished) {
             saveTimer = context.schedule(

@@ -5,6 +5,7 @@ import java.util.Map;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -114,16 +115,26 @@ final class ReadTally {
                 }
             }
         }
-        boolean isolated = context.membership().isIsolated();
-        if (Quorum.areMet(groups.getReadQuorums(), this::hasFirmAnswer)) {
-            return isolated ? Verdict.UNCONFIRMED : Verdict.CONFIRMED;
+        MembershipView membership = context.membership();
+        // The groups of an outdated table may have been replaced, so what they lack may exist.
+        if (!membership.isReady() && !(reachesClosestWriteQuorum(groups) && hasLiveRecord())) {
+            return Verdict.INCOMPLETE;
         }
-        boolean sufficient = Quorum.areMet(groups.getReadQuorums(), this::hasAnswer)
-                ? retried || timedOut
-                : retried
-                        && (!isolated || reachesClosestWriteQuorum(groups))
-                        && isSufficientWithoutQuorums(groups, timedOut);
+        if (Quorum.areMet(groups.getReadQuorums(), this::hasFirmAnswer)) {
+            return membership.isConnected() ? Verdict.CONFIRMED : Verdict.UNCONFIRMED;
+        }
+        boolean sufficient = (Quorum.areMet(groups.getReadQuorums(), this::hasAnswer) && isExhaustive(groups, timedOut))
+                || (retried
+                        && (!membership.isIsolated() || reachesClosestWriteQuorum(groups))
+                        && isSufficientWithoutQuorums(groups, timedOut));
         return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;
+    }
+
+    /** Returns whether so many of the closest group hold the newest record that later lookups will find it too. */
+    boolean isNewestRecordReplicated(ReplicaGroups groups) {
+        return ReplicaGroups.getReadQuorum(groups.closest())
+                .isMet(member -> states.getState(member).reply instanceof DirectoryReply.Answer answer
+                        && answer.stamp().equals(getNewestStamp()));
     }
 
     /** Returns whether some replica has neither answered nor refused, and is not known to be faulty or silent. */
@@ -151,15 +162,16 @@ final class ReadTally {
     }
 
     private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
-        if (ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::hasAnswer)) {
+        Quorum seniorQuorum = ReplicaGroups.getReadQuorum(groups.senior());
+        if (seniorQuorum.isMet(this::hasFirmAnswer)) {
             return timedOut || isClosestGroupSuspect(groups) || !hasPendingReplica(groups);
+        }
+        if (seniorQuorum.isMet(this::hasAnswer)) {
+            return isExhaustive(groups, timedOut);
         }
         // The closest group may consist of Sybils, and their last relays can fake the silence of all others. So seniors
         // that refuse or are missing are awaited through every tunnel, and never overruled by a record's absence.
-        boolean isLastResort = timedOut
-                && newestRecord != null
-                && VersionMemory.SeenVersion.of(newestRecord)
-                        .isLive(context.environment().clock());
+        boolean isLastResort = timedOut && hasLiveRecord();
         if (!isLastResort && !ReplicaGroups.getWeakQuorum(groups.senior()).isMet(this::hasAnswer)) {
             return false;
         }
@@ -172,6 +184,17 @@ final class ReadTally {
         return restAreSilent
                 && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT).isMet(this::hasAnswer)
                 && missing.stream().allMatch(state -> !state.isBusy() && state.getMissCount() >= NO_QUORUM_MISS_COUNT);
+    }
+
+    /** Provisional answers may lack a version that any other replica holds, so all that are not silent must answer (R7). */
+    private boolean isExhaustive(ReplicaGroups groups, boolean timedOut) {
+        return timedOut || findMissingStates(groups).stream().allMatch(state -> state.isSilent(false));
+    }
+
+    private boolean hasLiveRecord() {
+        return newestRecord != null
+                && VersionMemory.SeenVersion.of(newestRecord)
+                        .isLive(context.environment().clock());
     }
 
     private List<ReplicaState> findMissingStates(ReplicaGroups groups) {

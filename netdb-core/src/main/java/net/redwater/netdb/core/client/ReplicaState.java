@@ -70,12 +70,25 @@ final class ReplicaState {
 
     /** Keeps {@code newReply}, unless the reply to a later attempt has overtaken it. */
     void recordReply(Attempt attempt, DirectoryReply newReply) {
+        if (isAnswerStrongerThan(newReply)) {
+            return;
+        }
         if (reply == null
                 || attempt.startMillis() >= attemptStartMillis
                 || (isBusy() && newReply instanceof DirectoryReply.Answer)) {
             reply = newReply;
             attemptStartMillis = attempt.startMillis();
         }
+    }
+
+    /** An answer was given after the lookup began, so it stays valid if the replica is interrupted or restarts later. */
+    private boolean isAnswerStrongerThan(DirectoryReply newReply) {
+        return reply instanceof DirectoryReply.Answer answer
+                && (newReply instanceof DirectoryReply.Answer newAnswer
+                        ? !answer.provisional()
+                                && newAnswer.provisional()
+                                && newAnswer.stamp().equals(answer.stamp())
+                        : newReply instanceof DirectoryReply.NotReady);
     }
 
     boolean isBusy() {

@@ -77,6 +77,11 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     @Override
+    public boolean isTableUsable() {
+        return context.membership().isReady();
+    }
+
+    @Override
     public @Nullable Request createRequest(Attempt attempt) {
         // Every attempt asks every replica, because earlier confirmations may be too old by the time it ends.
         List<Contact> targets = ReplicaGroups.findMembers(context.membership().getWriteTables(), routingKey).stream()

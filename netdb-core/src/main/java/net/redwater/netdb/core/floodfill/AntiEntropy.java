@@ -45,7 +45,7 @@ final class AntiEntropy {
 
     private void runPeriod() {
         scheduler.schedule(PERIOD_MILLIS, this::runPeriod);
-        if (membership.isReady()) {
+        if (membership.isReadable()) {
             reconcileWithPeers(PERIOD_MILLIS);
         }
     }

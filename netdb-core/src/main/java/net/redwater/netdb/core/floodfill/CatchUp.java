@@ -30,6 +30,9 @@ final class CatchUp {
     private static final long MIN_RETRY_DELAY_MILLIS = 250;
     private static final int MAX_BACKOFF_EXPONENT = 8;
 
+    /** The longest retry delay of a peer for which a query has been refused. Nothing else announces its return. */
+    private static final long DEMANDED_RETRY_DELAY_MILLIS = 1000;
+
     private final Environment environment;
     private final Reconciler reconciler;
     private final ReplicaRange range;
@@ -94,6 +97,14 @@ final class CatchUp {
         return environment.clock().getMonotonicMillis() - startMillis;
     }
 
+    /** Retries every failed peer at once, because its silence may have been this floodfill's own interruption. */
+    void forgetFailures() {
+        for (Peer peer : peers.values()) {
+            peer.failureCount = 0;
+            peer.limitRetryDelay(0);
+        }
+    }
+
     void cancel() {
         peers.values().forEach(peer -> peer.timer.cancel());
         peers.clear();
@@ -127,9 +138,14 @@ final class CatchUp {
         boolean usable = restAreSilent
                 ? hasGroupQuorum || holdsRecord || answerCount >= ReplicaGroups.MIN_REPLICA_COUNT
                 : hasGroupQuorum && isOverdue();
-        return usable && (!isolated || hasGroupQuorum(groups.closest(), isReconciled))
-                ? Readiness.PROVISIONAL
-                : Readiness.NOT_READY;
+        if (usable && (!isolated || hasGroupQuorum(groups.closest(), isReconciled))) {
+            return Readiness.PROVISIONAL;
+        }
+        groups.getMembers().stream()
+                .map(peers::get)
+                .filter(peer -> peer != null && peer.outcome != Reconciler.Outcome.PARTIAL)
+                .forEach(peer -> peer.limitRetryDelay(DEMANDED_RETRY_DELAY_MILLIS));
+        return Readiness.NOT_READY;
     }
 
     /** In a group of 4 or 7 that includes this floodfill, a read quorum of the others would need a faulty one. */
@@ -156,6 +172,9 @@ final class CatchUp {
         int failureCount;
         Cancellable timer = Cancellable.NONE;
 
+        /** When the next session starts, or the latest one started. */
+        long sessionStartMillis;
+
         /** What the latest partial session left out. For every other key it was as good as a complete one. */
         @Nullable
         RoutingKeyFilter skippedKeys;
@@ -169,7 +188,15 @@ final class CatchUp {
                     || (skippedKeys != null && !skippedKeys.mayContain(routingKey));
         }
 
+        void limitRetryDelay(long maxDelayMillis) {
+            if (outcome != null && sessionStartMillis - environment.clock().getMonotonicMillis() > maxDelayMillis) {
+                timer.cancel();
+                scheduleSession(maxDelayMillis);
+            }
+        }
+
         void scheduleSession(long delayMillis) {
+            sessionStartMillis = environment.clock().getMonotonicMillis() + delayMillis;
             timer = environment.scheduler().schedule(delayMillis, this::startSession);
         }
 

@@ -13,8 +13,16 @@ import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
+import org.jspecify.annotations.Nullable;
 
-/** Starts a catch-up after every start, pause, isolation and gain of range, and tells which keys may be answered (R7). */
+/**
+ * Tells which keys may be answered, and starts the catch-ups on which that depends (R7).
+ *
+ * <p>After a start or a gain of range, the floodfill may lack versions whose write quorum it stands for, so it refuses
+ * until it has caught up. After an interruption, which is a pause or a disconnection, it still holds all that it has
+ * confirmed, and lacks only what was saved without it. It then answers provisionally, which makes the reader ask all
+ * other replicas. So a false or repeated isolation costs time, but never availability.
+ */
 final class ReadinessTracker {
     private static final long TICK_MILLIS = 500;
     private static final int MAX_CATCH_UP_COUNT = 64;
@@ -33,7 +41,14 @@ final class ReadinessTracker {
     private final Counter catchUpCounter;
     private FloodfillTable table = FloodfillTable.EMPTY;
     private ReplicaRange range = ReplicaRange.EMPTY;
-    private boolean isolated;
+
+    /** The catch-up after the latest interruption. Unlike those in {@link #catchUps}, it never causes a refusal. */
+    private @Nullable CatchUp resumption;
+
+    /** Whether an interruption has begun since the latest catch-up of the whole range. */
+    private boolean interrupted;
+
+    private boolean tableReady;
     private long lastTickMillis;
 
     ReadinessTracker(
@@ -58,35 +73,51 @@ final class ReadinessTracker {
     Readiness getReadiness(RoutingKey routingKey, boolean holdsRecord) {
         // Datagrams that queued up during a pause may be handled before the overdue tick.
         detectPause();
-        if (!range.contains(routingKey)
-                && formerRanges.stream().noneMatch(former -> former.range.contains(routingKey))) {
+        if (!membership.isReadable() || !isInRecentRange(routingKey)) {
             return Readiness.NOT_READY;
         }
-        Readiness readiness = isolated ? Readiness.PROVISIONAL : Readiness.READY;
+        boolean resumed = !interrupted
+                && (resumption == null || resumption.getReadiness(routingKey, holdsRecord, false) == Readiness.READY);
+        Readiness readiness = resumed ? Readiness.READY : Readiness.PROVISIONAL;
         for (CatchUp catchUp : catchUps) {
-            readiness = readiness.limitTo(catchUp.getReadiness(routingKey, holdsRecord, isolated));
+            readiness = readiness.limitTo(catchUp.getReadiness(routingKey, holdsRecord, interrupted));
         }
         return readiness;
     }
 
     boolean isCatchingUp() {
         detectPause();
-        return catchUps.stream()
-                .anyMatch(catchUp -> catchUp.isFull()
-                        && (!catchUp.isFirstRoundFinished()
-                                || catchUp.getReadiness(placement.getNearestKey(), false, isolated)
-                                        == Readiness.NOT_READY));
+        return (resumption != null && !resumption.isFirstRoundFinished())
+                || catchUps.stream()
+                        .anyMatch(catchUp -> catchUp.isFull()
+                                && (!catchUp.isFirstRoundFinished()
+                                        || catchUp.getReadiness(placement.getNearestKey(), false, interrupted)
+                                                == Readiness.NOT_READY));
     }
 
     void handleMembershipChange() {
-        boolean isolationEnded = isolated && !membership.isIsolated();
-        isolated = membership.isIsolated();
-        if (isolationEnded || !membership.isReady()) {
-            distrustState();
+        boolean refreshed = !tableReady && membership.isReady();
+        tableReady = membership.isReady();
+        if (refreshed && !table.equals(membership.getTable())) {
+            // The tables in between are unknown, and the groups of the outdated one may have left permanently.
+            range = ReplicaRange.EMPTY;
         }
-        if (!membership.isReady()) {
-            return;
+        if (membership.isReadable()) {
+            updateRange();
         }
+        if (!membership.isConnected()) {
+            interrupted = true;
+        } else if (interrupted) {
+            startResumption();
+        }
+    }
+
+    private boolean isInRecentRange(RoutingKey routingKey) {
+        return range.contains(routingKey)
+                || formerRanges.stream().anyMatch(former -> former.range.contains(routingKey));
+    }
+
+    private void updateRange() {
         FloodfillTable previousTable = table;
         ReplicaRange previousRange = range;
         table = membership.getTable();
@@ -95,39 +126,48 @@ final class ReadinessTracker {
             formerRanges.add(new FormerRange(
                     previousRange, environment.clock().getMonotonicMillis() + MembershipView.MAX_VIEW_LAG_MILLIS));
         }
-        if (!previousRange.covers(range)) {
-            startCatchUp(previousTable, catchUps.size() < MAX_CATCH_UP_COUNT ? previousRange : ReplicaRange.EMPTY);
+        if (previousRange.covers(range)) {
+            return;
+        }
+        boolean overflowed = catchUps.size() >= MAX_CATCH_UP_COUNT;
+        if (previousRange.isEmpty() || overflowed) {
+            removeCatchUps(catchUp -> overflowed || catchUp.isFull());
+            // Proves nothing yet, but moves the bulk of the data while the catch-up waits out one attempt.
+            antiEntropy.reconcileWithPeers(0);
+            catchUps.add(startFullCatchUp());
+        } else {
+            catchUps.add(startCatchUp(previousTable, previousRange));
         }
     }
 
-    private void startCatchUp(FloodfillTable previousTable, ReplicaRange trustedRange) {
+    private void startResumption() {
+        catchUps.forEach(CatchUp::forgetFailures);
+        resumption = startFullCatchUp();
+    }
+
+    private CatchUp startFullCatchUp() {
+        removeCatchUps(catchUp -> catchUp.equals(resumption));
+        interrupted = false;
+        formerRanges.clear();
+        catchUpCounter.increment();
+        return startCatchUp(table, ReplicaRange.EMPTY);
+    }
+
+    private CatchUp startCatchUp(FloodfillTable sourceTable, ReplicaRange trustedRange) {
         // Members of the previous groups may be newcomers themselves, so all recent groups are read.
         Set<FloodfillTable> sourceTables = new LinkedHashSet<>();
         membership.getWriteTables().stream()
                 .takeWhile(writeTable -> !writeTable.equals(table))
                 .forEach(sourceTables::add);
-        sourceTables.add(trustedRange.isEmpty() ? table : previousTable);
-        if (trustedRange.isEmpty()) {
-            boolean overflowed = catchUps.size() >= MAX_CATCH_UP_COUNT;
-            removeCatchUps(catchUp -> overflowed || catchUp.isFull());
-            formerRanges.clear();
-            catchUpCounter.increment();
-            // Proves nothing yet, but moves the bulk of the data while the catch-up waits out one attempt.
-            antiEntropy.reconcileWithPeers(0);
-        }
-        catchUps.add(new CatchUp(environment, reconciler, placement, range, trustedRange, List.copyOf(sourceTables)));
-    }
-
-    private void distrustState() {
-        range = ReplicaRange.EMPTY;
-        formerRanges.clear();
+        sourceTables.add(sourceTable);
+        return new CatchUp(environment, reconciler, placement, range, trustedRange, List.copyOf(sourceTables));
     }
 
     private void detectPause() {
         long nowMillis = environment.clock().getMonotonicMillis();
         if (nowMillis - lastTickMillis > StoreQuery.ATTEMPT_MILLIS) {
             lastTickMillis = nowMillis;
-            distrustState();
+            interrupted = true;
             handleMembershipChange();
         }
     }
@@ -145,6 +185,10 @@ final class ReadinessTracker {
         List<CatchUp> removed = catchUps.stream().filter(filter).toList();
         removed.forEach(CatchUp::cancel);
         catchUps.removeAll(removed);
+        if (resumption != null && filter.test(resumption)) {
+            resumption.cancel();
+            resumption = null;
+        }
     }
 
     private record FormerRange(ReplicaRange range, long endMillis) {}

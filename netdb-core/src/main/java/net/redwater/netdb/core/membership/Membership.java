@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership implements MembershipView, RequestHandler {
     /** What listeners have been told. Tables are compared by identity. */
-    private record ViewState(FloodfillTable table, List<FloodfillTable> writeTables, boolean ready, boolean isolated) {}
+    private record ViewState(
+            FloodfillTable table,
+            List<FloodfillTable> writeTables,
+            boolean ready,
+            boolean readable,
+            boolean isolated) {}
 
     private final MembershipContext context;
     private final MembershipStore store;
@@ -41,6 +46,7 @@ public final class Membership implements MembershipView, RequestHandler {
     private @Nullable ViewState notifiedState;
     private Cancellable expiryTimer = Cancellable.NONE;
     private boolean started;
+    private boolean latestPollFailed;
 
     public Membership(
             Environment environment,
@@ -147,6 +153,11 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public boolean isReadable() {
+        return latestPollFailed || isReady();
+    }
+
+    @Override
     public boolean isIsolated() {
         return connectivity.isIsolated();
     }
@@ -200,9 +211,13 @@ public final class Membership implements MembershipView, RequestHandler {
             RosterDelta adopted =
                     maintainer != null && enrollment.isOptedIn() ? maintainer.filterPollResult(delta) : delta;
             local.confirm(adopted, result.startMonotonicMillis());
+            latestPollFailed = false;
             expiryTimer.cancel();
             expiryTimer = context.schedule(local.getFreshnessLeftMillis(), this::notifyListeners);
             reconcile();
+        } else {
+            latestPollFailed = true;
+            notifyListeners();
         }
         if (delta != null && connectivity.isIsolated()) {
             connectivity.takeCensus();
@@ -240,7 +255,7 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     private void notifyListeners() {
-        ViewState state = new ViewState(getTable(), getWriteTables(), isReady(), isIsolated());
+        ViewState state = new ViewState(getTable(), getWriteTables(), isReady(), isReadable(), isIsolated());
         if (!state.equals(notifiedState)) {
             notifiedState = state;
             List.copyOf(listeners).forEach(Runnable::run);

@@ -31,6 +31,19 @@ public interface MembershipView {
     /** Returns whether the table is complete and at most one view lag old. */
     boolean isReady();
 
+    /**
+     * Returns whether lookups may use the table: it is ready, or the attempt to refresh it has failed. Promise 1 depends
+     * only on a key's closest group, so it also covers an outage of most other floodfills.
+     */
+    default boolean isReadable() {
+        return isReady();
+    }
+
+    /** Returns whether this router is ready and not isolated. Otherwise it confirms nothing (R15). */
+    default boolean isConnected() {
+        return isReady() && !isIsolated();
+    }
+
     /** Returns whether this router cannot reach most floodfills, and so assumes that it is cut off (R15). */
     boolean isIsolated();
 
@@ -39,6 +52,6 @@ public interface MembershipView {
         return false;
     }
 
-    /** Runs {@code listener} after each change of the table, of readiness or of isolation. */
+    /** Runs {@code listener} after each change of the tables or of one of the conditions above. */
     void addListener(Runnable listener);
 }

@@ -23,13 +23,13 @@ final class RosterPoll {
     enum Requirement {
         /** Votes from most of the sample. Stale ones count, or a network could never start. */
         MAJORITY,
-        /** That, or three fresh votes: most members of an old table may have left permanently. */
-        MAJORITY_OR_THREE_FRESH,
+        /** That, or a few fresh votes: most members of an old table may have left permanently. */
+        MAJORITY_OR_FRESH,
         /**
-         * Votes from more than a third of the sample, or three fresh ones. For a router that is still fresh: with a third on
+         * Votes from more than a third of the sample, or a few fresh ones. For a router that is still fresh: with a third on
          * its side of a partition, the other side cannot remove anyone (R15).
          */
-        THIRD_OR_THREE_FRESH,
+        THIRD_OR_FRESH,
         /** Fresh votes from most of the sample. */
         FRESH_MAJORITY
     }
@@ -103,13 +103,16 @@ final class RosterPoll {
         List<ReceivedVote> votes = decodeVotes(response);
         List<ReceivedVote> freshVotes =
                 votes.stream().filter(received -> received.vote().fresh()).toList();
+        boolean hasMajority = votes.size() >= sample.getMajorityCount();
+        // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
+        boolean hasEnoughFresh = freshVotes.size() >= (sample.peers().size() <= 5 ? 2 : 3);
         boolean sufficient = switch (requirement) {
-            case MAJORITY -> votes.size() >= sample.getMajorityCount();
-            case MAJORITY_OR_THREE_FRESH -> votes.size() >= sample.getMajorityCount() || freshVotes.size() >= 3;
-            case THIRD_OR_THREE_FRESH ->
-                3 * votes.size() > sample.peers().size()
-                        || votes.size() >= sample.getMajorityCount()
-                        || freshVotes.size() >= 3;
+            case MAJORITY -> hasMajority;
+            case MAJORITY_OR_FRESH -> hasMajority || hasEnoughFresh;
+            case THIRD_OR_FRESH ->
+                hasMajority
+                        || hasEnoughFresh
+                        || 3 * votes.size() > sample.peers().size();
             case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
         };
         if (!sufficient) {

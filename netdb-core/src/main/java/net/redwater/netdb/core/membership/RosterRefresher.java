@@ -89,8 +89,8 @@ final class RosterRefresher {
         startPoll(
                 PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
                 local.isFresh() && failureCount > 0
-                        ? RosterPoll.Requirement.THIRD_OR_THREE_FRESH
-                        : RosterPoll.Requirement.MAJORITY_OR_THREE_FRESH,
+                        ? RosterPoll.Requirement.THIRD_OR_FRESH
+                        : RosterPoll.Requirement.MAJORITY_OR_FRESH,
                 this::handleResult);
     }
 

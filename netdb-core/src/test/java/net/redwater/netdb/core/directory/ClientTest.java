@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
@@ -68,6 +70,58 @@ class ClientTest {
         fixture.clientRouter.restart();
         serveEverywhere(older.record());
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.Rejected(RejectionReason.ROLLED_BACK));
+    }
+
+    @Test
+    void returnsAnAcceptedVersionWhoseFewHoldersHaveCrashed() {
+        serveEverywhere(((OperationResult.Saved) fixture.publish(1)).record());
+        SignedRecord newer = ((OperationResult.Saved) fixture.publish(2)).record();
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        Supplier<OperationResult> lookup =
+                () -> fixture.awaitResult(callback -> client.lookup(fixture.records.service.address(), callback));
+        List<DirectoryFixture.Router> holders = closest.subList(0, 4);
+        holders.forEach(router -> router.serveRecord(newer));
+        assertThat(((OperationResult.Found) lookup.get()).record()).isEqualTo(newer);
+
+        holders.forEach(router -> router.host.crashProcess());
+
+        assertThat(lookup.get())
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(found.record()).isEqualTo(newer));
+    }
+
+    @Test
+    void provisionalAnswersCountOnlyOnceTheOtherReplicasHaveAnswered() {
+        OperationResult.Saved older = (OperationResult.Saved) fixture.publish(1);
+        fixture.publish(2);
+        VersionStamp stamp = older.record().getStamp();
+        RequestHandler staleHandler = request -> request.reply(
+                new DirectoryReply.Answer(stamp, true).encode(),
+                stamp.isNewerThan(LookupQuery.decode(request.getPayload()).knownStamp())
+                        ? older.record().getBytes()
+                        : null);
+        closest.subList(0, 5).forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, staleHandler));
+        closest.subList(5, 8).forEach(DirectoryFixture.Router::restart);
+
+        assertFound(2, false);
+    }
+
+    @Test
+    void answerStaysValidWhenItsReplicaRestarts() {
+        fixture.publish(1);
+        closest.get(7).host.crashProcess();
+        List<DirectoryFixture.Router> running = closest.subList(0, 7);
+        running.forEach(router -> router.setIsolated(true));
+        RequestHandler refusal = request -> request.refuse(new DirectoryReply.NotReady().encode());
+        fixture.clientRouter
+                .host
+                .getEnvironment()
+                .scheduler()
+                .schedule(
+                        100, () -> running.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, refusal)));
+
+        assertFound(1, false);
     }
 
     @Test

@@ -128,6 +128,7 @@ final class DirectoryFixture {
         Runnable listener;
         Runnable lastDemandListener;
         int firstTunnelName = 1;
+        private boolean isolated;
 
         void restart() {
             host.crashProcess();
@@ -167,6 +168,16 @@ final class DirectoryFixture {
         @Override
         public FloodfillTable getTable() {
             return table;
+        }
+
+        void setIsolated(boolean nowIsolated) {
+            isolated = nowIsolated;
+            listener.run();
+        }
+
+        @Override
+        public boolean isIsolated() {
+            return isolated;
         }
 
         @Override

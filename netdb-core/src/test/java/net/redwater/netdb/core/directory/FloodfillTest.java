@@ -81,6 +81,46 @@ class FloodfillTest {
     }
 
     @Test
+    void answersProvisionallyAfterAnIsolationUntilItHasCaughtUp() {
+        store(record);
+        floodfill.setIsolated(true);
+        floodfill.setIsolated(false);
+
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.Answer(record.getStamp(), true));
+        fixture.advanceTime(3500);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.Answer(record.getStamp(), false));
+    }
+
+    @Test
+    void silenceDuringAnIsolationDoesNotEndTheCatchUpAfterAStart() {
+        store(record);
+        floodfill.restart();
+        floodfill.setIsolated(true);
+        fixture.network.setFilter(datagram -> datagram.source().equals(fixture.clientRouter.contact.endpoint())
+                || datagram.destination().equals(fixture.clientRouter.contact.endpoint()));
+        fixture.advanceTime(20_000);
+
+        floodfill.setIsolated(false);
+
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
+    }
+
+    @Test
+    void refusedQueryShortensTheBackoffOfACatchUp() {
+        List<DirectoryFixture.Router> peers = fixture.floodfills.values().stream()
+                .filter(router -> !router.equals(floodfill))
+                .toList();
+        peers.forEach(router -> router.host.crashProcess());
+        floodfill.restart();
+        fixture.advanceTime(90_000);
+        peers.forEach(DirectoryFixture.Router::restart);
+
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
+        fixture.advanceTime(1500);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, false));
+    }
+
+    @Test
     void newReplicaReadsFromTheFormerGroups() {
         store(record);
         fixture.advanceTime(200);

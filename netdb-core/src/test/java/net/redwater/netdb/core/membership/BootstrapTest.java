@@ -59,6 +59,18 @@ class BootstrapTest {
     }
 
     @Test
+    void routerJoinsThroughTwoOfFourFounders() {
+        MembershipCluster cluster = MembershipCluster.start(4, 0);
+        IntStream.range(0, 4).forEach(index -> cluster.addRouter().start().optIn());
+        cluster.waitForAgreement(8, ESTABLISHMENT_MILLIS);
+        cluster.getRouters(0, 2).forEach(MembershipRouter::crash);
+
+        cluster.addRouter().start();
+
+        cluster.waitForAgreement(8, 5000);
+    }
+
+    @Test
     void routerWhoseSeedsWereCorruptJoinsWithoutRestart() {
         MembershipCluster cluster = MembershipCluster.start(3, 0);
         List<MembershipRouter> seeds = cluster.getRouters(0, 3);

@@ -69,6 +69,33 @@ class ExplorationRegressionTest {
     }
 
     @Test
+    void closestGroupServesALiveRecordWhileNoTableCanBeRefreshed() {
+        SimulatedNetwork network =
+                SimulatedNetwork.builder().floodfillCount(24).relayCount(24).start();
+        network.advanceTime(60_000);
+        ServiceIdentity service = network.createService();
+        network.getRouter(30).publish(service, network.createRecord());
+        List<SimulatedRouter> survivors =
+                network.getClosestReplicas(service.address()).subList(0, 6);
+        network.advanceTime(1000);
+        network.getRouters().subList(0, 24).forEach(SimulatedRouter::crash);
+        network.advanceTime(60_000);
+        survivors.forEach(SimulatedRouter::start);
+        network.advanceTime(5000);
+        SimulatedRouter reader = network.getRouter(31);
+
+        OperationResult result = reader.lookup(service.address());
+
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(found.confirmed()).isFalse());
+        assertThat(reader.getNode().getMembership().isReady()).isFalse();
+        assertThat(network.getRouter(30).publish(service, network.createRecord()))
+                .isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
     void pauseDuringAProbeDoesNotInflateTheRoundTripEstimateThatTimesHedges() {
         List<TunnelPool> pools = new ArrayList<>();
         SimulatedNetwork network =
