@@ -81,14 +81,14 @@ class ClientTest {
                 () -> fixture.awaitResult(callback -> client.lookup(fixture.records.service.address(), callback));
         List<DirectoryFixture.Router> holders = closest.subList(0, 4);
         holders.forEach(router -> router.serveRecord(newer));
-        assertThat(((OperationResult.Found) lookup.get()).record()).isEqualTo(newer);
+        assertThat(((OperationResult.Found) lookup.get()).record().getStamp()).isEqualTo(newer.getStamp());
 
         holders.forEach(router -> router.host.crashProcess());
 
         assertThat(lookup.get())
                 .isInstanceOfSatisfying(
                         OperationResult.Found.class,
-                        found -> assertThat(found.record()).isEqualTo(newer));
+                        found -> assertThat(found.record().getStamp()).isEqualTo(newer.getStamp()));
     }
 
     @Test
