@@ -6,6 +6,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -16,7 +17,7 @@ public final class RouterLoop implements Executor {
     private final Consumer<Throwable> errorHandler;
     private final boolean useEpoll;
     private final TimerQueue timers;
-    private final SecureRandom random = createDrbg();
+    private final RandomGenerator random = new BufferedRandom(createDrbg());
     private final CryptoSuite crypto = new StandardCryptoSuite();
 
     RouterLoop(EventLoop eventLoop, Consumer<Throwable> errorHandler, boolean useEpoll) {
@@ -31,8 +32,8 @@ public final class RouterLoop implements Executor {
         return crypto;
     }
 
-    /** Returns this loop's cryptographically secure random source. */
-    public SecureRandom getRandom() {
+    /** Returns this loop's cryptographically secure random source, which only its thread may use. */
+    public RandomGenerator getRandom() {
         return random;
     }
 
