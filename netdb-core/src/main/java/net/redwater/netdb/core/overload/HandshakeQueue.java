@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.LookupFilter;
+import net.redwater.netdb.core.wire.Endpoint;
 
 /**
  * Schedules work that starts with a key agreement, which costs some 20 times more than receiving its datagram.
@@ -21,16 +23,18 @@ final class HandshakeQueue {
     /** Divided among the queues that are not empty. It is about 40 ms of work. */
     static final int CAPACITY = 1024;
 
-    private static final int QUEUES_PER_GROUP = 32;
-
     private final Environment environment;
+    private final boolean portsIgnored;
+    private final LookupThrottle throttle;
     private final Map<Integer, Queue<Runnable>> queuesByIndex = new HashMap<>();
     private final Queue<Integer> activeIndexes = new ArrayDeque<>(0);
     private int inlineTaskCount;
     private boolean yielding;
 
-    HandshakeQueue(Environment environment) {
+    HandshakeQueue(Environment environment, boolean portsIgnored) {
         this.environment = environment;
+        this.portsIgnored = portsIgnored;
+        throttle = new LookupThrottle(environment, portsIgnored);
     }
 
     /** Returns whether the caller may run one task now. Otherwise it must use {@link #enqueueTask}. */
@@ -46,13 +50,18 @@ final class HandshakeQueue {
     }
 
     /** Returns false if the source's queue is full. */
-    boolean enqueueTask(long sourceId, boolean fromFloodfill, Runnable task) {
-        int index = Math.floorMod(sourceId, QUEUES_PER_GROUP) + (fromFloodfill ? QUEUES_PER_GROUP : 0);
+    boolean enqueueTask(Endpoint source, boolean fromFloodfill, Runnable task) {
+        int bucketIndex = LookupFilter.getBucketIndex(source, portsIgnored);
+        int index = bucketIndex + (fromFloodfill ? LookupFilter.BUCKET_COUNT : 0);
         Queue<Runnable> queue = queuesByIndex.computeIfAbsent(index, unused -> new ArrayDeque<>());
         if (queue.isEmpty()) {
             activeIndexes.add(index);
         }
-        return queue.size() < CAPACITY / activeIndexes.size() && queue.add(task);
+        boolean accepted = queue.size() < CAPACITY / activeIndexes.size() && queue.add(task);
+        if (!fromFloodfill) {
+            throttle.recordArrival(bucketIndex, accepted);
+        }
+        return accepted;
     }
 
     /** Makes sure that a timer runs soon, because the scheduler measures its lag only then. */

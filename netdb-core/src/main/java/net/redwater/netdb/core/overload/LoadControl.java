@@ -38,7 +38,7 @@ public final class LoadControl {
         // In a network without prefix rules all routers may share one address.
         portsIgnored = parameters.addressPrefixRules();
         uplink = new Uplink(hostEnvironment, bandwidthBytesPerSecond);
-        handshakes = new HandshakeQueue(hostEnvironment);
+        handshakes = new HandshakeQueue(hostEnvironment, portsIgnored);
     }
 
     public static LoadControl createUnlimited(Environment environment, NetworkParameters parameters) {
@@ -104,7 +104,7 @@ public final class LoadControl {
             task.run();
             return true;
         }
-        return handshakes.enqueueTask(getSourceId(source), isFloodfill.test(source), () -> runDeferredTask(task));
+        return handshakes.enqueueTask(source, isFloodfill.test(source), () -> runDeferredTask(task));
     }
 
     private void runDeferredTask(Runnable task) {

@@ -9,4 +9,7 @@ public interface Transport {
     int MAX_DATAGRAM_BYTES = 1232;
 
     void send(Endpoint destination, byte[] datagram);
+
+    /** Replaces the filter of incoming lookups. A transport that cannot discard them before receiving them ignores it. */
+    default void setLookupFilter(LookupFilter filter) {}
 }

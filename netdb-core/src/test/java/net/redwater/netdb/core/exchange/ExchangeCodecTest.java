@@ -7,14 +7,31 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.directory.LookupQuery;
+import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.LookupFilter;
+import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
 class ExchangeCodecTest {
+    @Example
+    void lookupQueryHasTheLengthThatTheSocketFilterMatches() {
+        RoutingKey routingKey = RoutingKey.read(new ByteReader(new byte[RoutingKey.BYTES]));
+        byte[] plaintext = new QueryPlaintext(new LookupQuery(routingKey, VersionStamp.NONE).encode(), null).encode();
+        byte[] ciphertext = new byte[plaintext.length + CryptoSuite.TAG_BYTES];
+
+        assertThat(new QueryDatagram(0, new byte[CryptoSuite.KEY_BYTES], ciphertext).encode())
+                .hasSize(LookupFilter.QUERY_BYTES);
+    }
+
     @Property(seed = "1", tries = 20)
     void requestRoundTrips(
             @ForAll @Size(32) byte[] key,

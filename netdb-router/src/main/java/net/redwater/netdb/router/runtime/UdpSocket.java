@@ -2,14 +2,17 @@ package net.redwater.netdb.router.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 
@@ -76,6 +79,17 @@ public final class UdpSocket implements Transport, AutoCloseable {
             flushDatagrams();
         } else if (unflushedCount == 1 && !reading) {
             channel.eventLoop().execute(flushTask);
+        }
+    }
+
+    @Override
+    public void setLookupFilter(LookupFilter filter) {
+        if (channel instanceof EpollDatagramChannel epollChannel) {
+            try {
+                SocketFilter.attachFilter(epollChannel, filter);
+            } catch (ChannelException refused) {
+                errorCount++;
+            }
         }
     }
 

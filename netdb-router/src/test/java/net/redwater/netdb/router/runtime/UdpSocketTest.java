@@ -6,11 +6,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.LoopbackNetwork;
 import net.redwater.netdb.router.config.EndpointText;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -81,6 +86,34 @@ class UdpSocketTest {
         assertThat(received.take().content()).hasSize(Transport.MAX_DATAGRAM_BYTES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, false", "127.0.0.1, true", "[::1], false", "[::1], true"})
+    void filterDiscardsOnlyLookupsFromItsBucket(String host, boolean portsIgnored) throws Exception {
+        assumeTrue(host.equals("127.0.0.1") || LoopbackNetwork.isIpv6Available());
+        UdpSocket client = bindSocket(host);
+        UdpSocket server = bindSocket(host);
+        int bucketIndex = LookupFilter.getBucketIndex(client.getLocalEndpoint(), portsIgnored);
+        byte[] lookup = createDatagram(DatagramType.QUERY, LookupFilter.QUERY_BYTES);
+        List<byte[]> datagrams = List.of(
+                lookup,
+                createDatagram(DatagramType.QUERY, LookupFilter.QUERY_BYTES + 1),
+                createDatagram(DatagramType.PULL, LookupFilter.QUERY_BYTES));
+
+        for (int passProbability : new int[] {0, 1}) {
+            double[] probabilities = new double[LookupFilter.BUCKET_COUNT];
+            Arrays.setAll(probabilities, index -> index == bucketIndex ? passProbability : 1 - passProbability);
+            loop.execute(() -> {
+                server.setLookupFilter(new LookupFilter(portsIgnored, probabilities));
+                datagrams.forEach(datagram -> client.send(server.getLocalEndpoint(), datagram));
+            });
+
+            boolean lookupDiscarded = passProbability == 0 && preferEpoll && Epoll.isAvailable();
+            for (byte[] expected : datagrams.subList(lookupDiscarded ? 1 : 0, datagrams.size())) {
+                assertThat(received.take().content()).isEqualTo(expected);
+            }
+        }
+    }
+
     @Test
     void sendsRestOfBatchAfterInvalidDestinations() throws Exception {
         UdpSocket socket = bindSocket("127.0.0.1");
@@ -126,6 +159,10 @@ class UdpSocketTest {
         loops.close();
         startLoop();
         assertThat(loop.bind(endpoint).getLocalEndpoint()).isEqualTo(endpoint);
+    }
+
+    private static byte[] createDatagram(DatagramType type, int length) {
+        return Arrays.copyOf(new byte[] {(byte) type.getCode()}, length);
     }
 
     private UdpSocket bindSocket(String host) throws IOException {

@@ -1,0 +1,28 @@
+package net.redwater.netdb.core.runtime;
+
+import net.redwater.netdb.core.wire.Endpoint;
+
+/**
+ * The share of incoming lookup queries that a transport should deliver. No other datagram is affected, so pulls, probes,
+ * stores and cells still arrive.
+ *
+ * @param portsIgnored whether a source is an IPv4 address or an IPv6 /48, instead of an address and a port
+ * @param passProbabilities by {@link #getBucketIndex} of the source
+ */
+public record LookupFilter(boolean portsIgnored, double[] passProbabilities) {
+    /** The request type is encrypted, but no other QUERY datagram has the length of a lookup without a known stamp. */
+    public static final int QUERY_BYTES = 70;
+
+    public static final int BUCKET_INDEX_BITS = 5;
+    public static final int BUCKET_COUNT = 1 << BUCKET_INDEX_BITS;
+    public static final int HASH_MULTIPLIER = 0x9e3779b1;
+
+    /** Hashes {@code source} with 32-bit arithmetic, which a socket filter can repeat. */
+    public static int getBucketIndex(Endpoint source, boolean portsIgnored) {
+        boolean usePrefix = portsIgnored && !source.isIpv4();
+        int firstWord = (int) (usePrefix ? source.addressHigh() >>> Integer.SIZE : source.addressLow());
+        int port = portsIgnored ? 0 : source.port();
+        int secondWord = usePrefix ? (int) source.addressHigh() >>> Short.SIZE : port;
+        return ((firstWord + secondWord) * HASH_MULTIPLIER) >>> (Integer.SIZE - BUCKET_INDEX_BITS);
+    }
+}
