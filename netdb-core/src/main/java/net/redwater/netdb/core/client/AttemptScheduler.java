@@ -41,6 +41,11 @@ final class AttemptScheduler {
         /** Returns how long the last relay usually takes; after that and the round trip, the attempt is hedged. */
         long getHedgeDelayMillis(Attempt attempt);
 
+        /** Returns the monotonic time before which no attempt may start, whatever its cause. */
+        default long getEarliestAttemptMillis() {
+            return Long.MIN_VALUE;
+        }
+
         /** Returns the least delay before the next attempt. */
         long handleResponse(Attempt attempt, Request request, Response response);
 
@@ -117,6 +122,10 @@ final class AttemptScheduler {
     }
 
     private void sendAttempt() {
+        if (context.getMonotonicMillis() < operation.getEarliestAttemptMillis()) {
+            scheduleAttempt(operation.getEarliestAttemptMillis() - context.getMonotonicMillis());
+            return;
+        }
         if (context.environment().scheduler().isOverloaded()) {
             deferAttempt();
             return;

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.record.SignedRecord;
 final class PublishOperation implements StoreOperation.Listener {
     private final ClientContext context;
     private final RecordSigner signer;
+    private final PublishBackoff backoff;
     private final Consumer<OperationResult> callback;
     private final long deadlineMillis;
     private SignedRecord record;
@@ -18,9 +19,14 @@ final class PublishOperation implements StoreOperation.Listener {
     private final List<OperationResult> results = new ArrayList<>();
 
     PublishOperation(
-            ClientContext context, RecordSigner signer, SignedRecord record, Consumer<OperationResult> callback) {
+            ClientContext context,
+            RecordSigner signer,
+            PublishBackoff backoff,
+            SignedRecord record,
+            Consumer<OperationResult> callback) {
         this.context = context;
         this.signer = signer;
+        this.backoff = backoff;
         this.record = record;
         this.callback = callback;
         deadlineMillis = context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
@@ -30,7 +36,7 @@ final class PublishOperation implements StoreOperation.Listener {
         List<StoreOperation> previousStores = stores;
         results.clear();
         stores = context.network().getRoutingKeys(context.environment().crypto(), record).stream()
-                .map(routingKey -> new StoreOperation(context, routingKey, record, this))
+                .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, this))
                 .toList();
         stores.forEach(store -> store.start(deadlineMillis));
         // Cancelled last, so that the demand for the service's tunnels is never interrupted.
@@ -53,10 +59,12 @@ final class PublishOperation implements StoreOperation.Listener {
     public void handleResult(OperationResult result) {
         results.add(result);
         if (results.size() == stores.size()) {
-            callback.accept(Collections.min(
+            OperationResult weakestResult = Collections.min(
                     results,
                     Comparator.comparingInt(
-                            each -> each instanceof OperationResult.Saved saved ? (saved.confirmed() ? 2 : 1) : 0)));
+                            each -> each instanceof OperationResult.Saved saved ? (saved.confirmed() ? 2 : 1) : 0));
+            backoff.recordResult(weakestResult);
+            callback.accept(weakestResult);
         }
     }
 }

@@ -15,6 +15,7 @@ public final class Publisher {
     private final RecordSigner signer;
     private final OperationTracker operations;
     private final Function<SignedRecord, Consumer<OperationResult>> observer;
+    private final PublishBackoff backoff;
     private final Republisher republisher;
 
     Publisher(
@@ -27,8 +28,10 @@ public final class Publisher {
         this.observer = observer;
         signer = new RecordSigner(context.environment(), context.network().parameters(), owner, versionMemory);
         operations = new OperationTracker(context);
+        backoff = new PublishBackoff(context.environment().random());
         republisher = new Republisher(
                 context,
+                backoff,
                 context.network()
                         .parameters()
                         .getLifetimeMillis(owner.getLookupTarget().getRecordType()));
@@ -63,7 +66,7 @@ public final class Publisher {
         SignedRecord record = signer.signRecord(body, 0);
         operations.startOperation(
                 observer.apply(record).andThen(callback),
-                trackedCallback -> new PublishOperation(context, signer, record, trackedCallback).start());
+                trackedCallback -> new PublishOperation(context, signer, backoff, record, trackedCallback).start());
         return record.getHeader().version();
     }
 }

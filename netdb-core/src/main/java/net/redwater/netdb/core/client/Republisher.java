@@ -12,17 +12,21 @@ final class Republisher {
 
     private static final double MIN_INTERVAL_FRACTION = 0.9 * MAX_INTERVAL_FRACTION;
     private static final double WARNING_FRACTION = 0.95;
-    private static final long MIN_RETRY_DELAY_MILLIS = 250;
-    private static final int MAX_BACKOFF_EXPONENT = 3;
+
+    /** While the saved record is live, a retry waits for at most this fraction of its remaining lifetime. */
+    private static final double MAX_RETRY_DELAY_FRACTION = 1.0 / 8;
 
     private final ClientContext context;
+    private final PublishBackoff backoff;
     private final long lifetimeMillis;
+    private long lapseAtMillis = Long.MIN_VALUE;
     private @Nullable PublishCycle publication;
     private Cancellable publishTimer = Cancellable.NONE;
     private Cancellable warningTimer = Cancellable.NONE;
 
-    Republisher(ClientContext context, long lifetimeMillis) {
+    Republisher(ClientContext context, PublishBackoff backoff, long lifetimeMillis) {
         this.context = context;
+        this.backoff = backoff;
         this.lifetimeMillis = lifetimeMillis;
     }
 
@@ -48,7 +52,6 @@ final class Republisher {
     private final class PublishCycle {
         private final Consumer<Consumer<OperationResult>> publishAction;
         private final PublicationListener listener;
-        private int failureCount;
 
         PublishCycle(Consumer<Consumer<OperationResult>> publishAction, PublicationListener listener) {
             this.publishAction = publishAction;
@@ -67,9 +70,10 @@ final class Republisher {
 
         private void scheduleNextPublish(OperationResult result, long elapsedMillis) {
             RandomGenerator random = context.environment().random();
+            long nowMillis = context.getMonotonicMillis();
             long delayMillis;
             if (result instanceof OperationResult.Saved saved) {
-                failureCount = 0;
+                lapseAtMillis = nowMillis - elapsedMillis + lifetimeMillis;
                 delayMillis = (long) (lifetimeMillis * random.nextDouble(MIN_INTERVAL_FRACTION, MAX_INTERVAL_FRACTION))
                         - elapsedMillis;
                 warningTimer.cancel();
@@ -77,13 +81,10 @@ final class Republisher {
                         (long) (lifetimeMillis * WARNING_FRACTION) - elapsedMillis,
                         () -> warnOfLapse(saved.record().getHeader().expiresAtMillis()));
             } else {
-                long backoffMillis = MIN_RETRY_DELAY_MILLIS << Math.min(failureCount++, MAX_BACKOFF_EXPONENT);
-                if (result instanceof OperationResult.Busy busy) {
-                    backoffMillis = Math.max(
-                            backoffMillis,
-                            Math.min(busy.retryAfterMillis(), MIN_RETRY_DELAY_MILLIS << MAX_BACKOFF_EXPONENT));
-                }
-                delayMillis = random.nextLong(backoffMillis, 2 * backoffMillis);
+                delayMillis = backoff.generateRetryDelayMillis(
+                        nowMillis < lapseAtMillis
+                                ? (long) ((lapseAtMillis - nowMillis) * MAX_RETRY_DELAY_FRACTION)
+                                : Long.MAX_VALUE);
             }
             publishTimer = context.schedule(delayMillis, this::publishRecord);
         }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.StoreQuery;
+import net.redwater.netdb.core.directory.StoreQuery.Delivery;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.InvalidRecordException;
@@ -25,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * confirmations itself, so it need not believe any floodfill about another.
  */
 final class StoreOperation implements AttemptScheduler.Operation {
-    private static final long MIN_HEDGE_DELAY_MILLIS = 700;
+    /** Includes the time in which the pool notices that the response is late, and builds a second tunnel. */
+    private static final long MIN_HEDGE_DELAY_MILLIS = 900;
 
-    /** The first attempt waits for a flood; later ones upload to each replica directly, which is quicker. */
-    private static final long FIRST_FAN_OUT_TIMEOUT_MILLIS = 1200;
+    /** The replicas of each group that ask for the upload at once. The fastest gets it, and the rest cost a datagram. */
+    private static final int FLOOD_CANDIDATES_PER_GROUP = 2;
 
-    private static final long RETRY_FAN_OUT_TIMEOUT_MILLIS = 800;
+    /** A flood takes longer than uploads to each replica do. */
+    private static final long FLOOD_FAN_OUT_TIMEOUT_MILLIS = 1200;
+
+    private static final long DIRECT_FAN_OUT_TIMEOUT_MILLIS = 800;
 
     /** Time for retransmissions in the tunnel, within the attempt that confirmations must fit. */
     private static final long ATTEMPT_MARGIN_MILLIS = 600;
@@ -47,18 +53,26 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     private final ClientContext context;
+    private final PublishBackoff backoff;
     private final RoutingKey routingKey;
     private final SignedRecord record;
     private final Listener listener;
     private final ReplicaStates states = new ReplicaStates();
     private final AttemptScheduler scheduler;
     private final WorkSolver solver;
+    private long earliestAttemptMillis = Long.MIN_VALUE;
 
     /** Whether some attempt was sufficient to finish unconfirmed at the timeout. */
     private boolean savedAsLastResort;
 
-    StoreOperation(ClientContext context, RoutingKey routingKey, SignedRecord record, Listener listener) {
+    StoreOperation(
+            ClientContext context,
+            PublishBackoff backoff,
+            RoutingKey routingKey,
+            SignedRecord record,
+            Listener listener) {
         this.context = context;
+        this.backoff = backoff;
         this.routingKey = routingKey;
         this.record = record;
         this.listener = listener;
@@ -92,26 +106,59 @@ final class StoreOperation implements AttemptScheduler.Operation {
         if (targets.isEmpty()) {
             return null;
         }
-        byte[] payload = solver.getQuery().encode(RequestType.STORE);
+        earliestAttemptMillis = attempt.startMillis() + backoff.recordAttempt(attempt.index());
+        // Uploads to all replicas bypass one that does not flood, but in an overload the last relay cannot afford them.
+        boolean uploadToAll =
+                attempt.index() > 0 && solver.getQuery().workNonce() == 0 && !states.areOverloaded(getGroups());
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         long timeoutMillis = Math.max(
-                attempt.index() == 0 ? FIRST_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
+                uploadToAll ? DIRECT_FAN_OUT_TIMEOUT_MILLIS : FLOOD_FAN_OUT_TIMEOUT_MILLIS,
                 Math.min(roundTripMillis, StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis));
         return new Request(
-                Request.Target.createAll(targets, payload),
+                uploadToAll
+                        ? Request.Target.createAll(targets, encodeQuery(Delivery.UPLOAD_ONLY))
+                        : createFloodTargets(targets),
                 scheduler.getResponseCount() >= 2
                         ? List.of()
                         : CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),
                 attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
                 record.getBytes(),
-                // Each replica that gets the upload floods it, which would multiply an overload.
-                attempt.index() > 0 && solver.getQuery().workNonce() == 0 && !states.areOverloaded(getGroups()),
+                uploadToAll,
                 (int) timeoutMillis);
+    }
+
+    /** Draws the candidates for the flood from both groups, so that Sybils in one of them cannot be all candidates. */
+    private List<Request.Target> createFloodTargets(List<Contact> replicas) {
+        ReplicaGroups groups = getGroups();
+        List<Contact> candidates = new ArrayList<>();
+        for (List<Contact> group : List.of(groups.closest(), groups.senior())) {
+            List<Contact> remaining = new ArrayList<>(group);
+            remaining.retainAll(replicas);
+            remaining.removeAll(candidates);
+            for (int count = 0; count < FLOOD_CANDIDATES_PER_GROUP && !remaining.isEmpty(); count++) {
+                candidates.add(remaining.remove(context.environment().random().nextInt(remaining.size())));
+            }
+        }
+        byte[] candidatePayload = encodeQuery(Delivery.UPLOAD_AND_FLOOD);
+        byte[] otherPayload = encodeQuery(Delivery.AWAIT_FLOOD);
+        return replicas.stream()
+                .map(replica -> new Request.Target(
+                        replica, candidates.contains(replica) ? candidatePayload : otherPayload, false))
+                .toList();
+    }
+
+    private byte[] encodeQuery(Delivery delivery) {
+        return solver.getQuery().withDelivery(delivery).encode(RequestType.STORE);
+    }
+
+    @Override
+    public long getEarliestAttemptMillis() {
+        return earliestAttemptMillis;
     }
 
     @Override
     public long getHedgeDelayMillis(Attempt attempt) {
-        return Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis());
+        return Math.max(MIN_HEDGE_DELAY_MILLIS, 2 * attempt.tunnel().getRoundTripMillis());
     }
 
     @Override

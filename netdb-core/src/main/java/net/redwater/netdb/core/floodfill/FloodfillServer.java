@@ -127,7 +127,7 @@ public final class FloodfillServer implements RequestHandler {
                 identity.key().getPosition());
         ReadinessTracker readinessTracker =
                 new ReadinessTracker(environment, network.parameters(), membership, placement, reconciler);
-        Flooder flooder = new Flooder(environment.scheduler(), directChannel, placement, store);
+        Flooder flooder = new Flooder(directChannel, placement);
         ReferralPolicy referralPolicy =
                 new ReferralPolicy(environment.clock(), loadControl, membership, maxKeyQueriesPerSecond);
         Attester attester = new Attester(

@@ -31,6 +31,9 @@ final class StoreHandler implements RequestHandler {
     /** Enough for a request or an upload over the slowest usual link to come first. */
     private static final long UPLOAD_DEFERRAL_MILLIS = 200;
 
+    /** The time that an upload and its flood take on links with a round trip of 200 ms. */
+    private static final long FLOOD_TIMEOUT_MILLIS = 500;
+
     /** The pressure of the store share from which this replica leaves the flood to others if it can. */
     private static final double DEFERRAL_PRESSURE = 0.2;
 
@@ -83,14 +86,24 @@ final class StoreHandler implements RequestHandler {
                 || !(waiter.fromPublisher || placement.isFloodfill(request.getSource()))) {
             request.refuse(new DirectoryReply.NotReady().encode());
         } else if (admitQuery(waiter)) {
-            boolean deferred = waiter.fromPublisher ? getStorePressure() >= DEFERRAL_PRESSURE : waiters.hasFlood(query);
+            long deferralMillis = getDeferralMillis(waiter);
             waiters.addWaiter(waiter);
-            if (deferred) {
-                environment.scheduler().schedule(UPLOAD_DEFERRAL_MILLIS, () -> requestUploadIfMissing(waiter));
+            if (deferralMillis > 0) {
+                environment.scheduler().schedule(deferralMillis, () -> acquireRecordIfMissing(waiter));
             } else {
-                requestUploadIfMissing(waiter);
+                acquireRecordIfMissing(waiter);
             }
         }
+    }
+
+    /** Returns how long to wait for the record from another sender, before asking that of {@code waiter} for it. */
+    private long getDeferralMillis(Waiter waiter) {
+        return switch (waiter.query.delivery()) {
+            case UPLOAD_AND_FLOOD -> isCongested() ? UPLOAD_DEFERRAL_MILLIS : 0;
+            case AWAIT_FLOOD -> FLOOD_TIMEOUT_MILLIS;
+            case UPLOAD_ONLY -> waiters.hasFlood(waiter.query) ? UPLOAD_DEFERRAL_MILLIS : 0;
+            case INLINE -> 0;
+        };
     }
 
     /** Returns false if the query has been refused. */
@@ -133,9 +146,19 @@ final class StoreHandler implements RequestHandler {
         return loadControl.getShare(TrafficClass.STORE).getPressure();
     }
 
-    private void requestUploadIfMissing(Waiter waiter) {
-        if (store.isMissing(waiter.query.routingKey(), waiter.query.stamp())) {
+    private boolean isCongested() {
+        return getStorePressure() >= DEFERRAL_PRESSURE;
+    }
+
+    private void acquireRecordIfMissing(Waiter waiter) {
+        if (!store.isMissing(waiter.query.routingKey(), waiter.query.stamp())) {
+            return;
+        }
+        byte[] inlineRecord = waiter.query.inlineRecord();
+        if (inlineRecord == null) {
             waiter.request.requestUpload(upload -> handleUpload(waiter, upload));
+        } else {
+            handleUpload(waiter, inlineRecord);
         }
     }
 
@@ -162,10 +185,12 @@ final class StoreHandler implements RequestHandler {
             }
             return;
         }
-        if (waiter.fromPublisher && store.isMissing(routingKey, record.getStamp())) {
+        if (waiter.fromPublisher && waiter.query.requestsFlood() && store.isMissing(routingKey, record.getStamp())) {
             Flow flow =
                     loadControl.createFlow(TrafficClass.STORE, stamp.headerHashPrefix(), waiter.request.getSource());
-            flooder.floodRecord(waiter.query, record, flow);
+            // After AWAIT_FLOOD, an earlier flood has probably reached most replicas.
+            boolean isFirstFlood = waiter.query.delivery() == StoreQuery.Delivery.UPLOAD_AND_FLOOD;
+            flooder.floodRecord(waiter.query, record, flow, isFirstFlood && !isCongested());
         }
         store.putRecord(routingKey, record, durable -> {
             if (!durable) {

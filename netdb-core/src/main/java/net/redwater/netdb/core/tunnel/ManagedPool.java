@@ -27,6 +27,9 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** For this time after a tunnel has degraded, new ones are probed: a relay may forward builds and discard cells. */
     private static final long VERIFICATION_WINDOW_MILLIS = 5_000;
 
+    /** How long the last relay takes for a usual store. After that and the round trip, a service needs a second tunnel. */
+    private static final long STORE_MILLIS = 450;
+
     private final OriginContext context;
     private final PoolKind kind;
     private final TunnelRanking ranking = new TunnelRanking();
@@ -34,6 +37,10 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     private final DeadlineTimer maintenanceTimer;
     private final Set<Demand> demands = new LinkedHashSet<>();
     private long lastDegradationMillis = FirstHop.NEVER;
+
+    /** The monotonic time before which the pool needs only one tunnel. */
+    private long expansionMillis = Long.MIN_VALUE;
+
     private boolean closed;
 
     private final class Demand implements Cancellable {
@@ -77,6 +84,8 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         Demand demand = new Demand(listener);
         demands.add(demand);
         if (wasIdle) {
+            expansionMillis = Long.MAX_VALUE;
+            ranking.getTunnels().forEach(this::scheduleExpansion);
             maintainTunnels();
         }
         return demand;
@@ -97,6 +106,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public void handleLateBuild() {
         buildScheduler.recordLateBuild();
+        expansionMillis = Long.MIN_VALUE;
         maintainTunnels();
     }
 
@@ -116,6 +126,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             return;
         }
         ranking.addTunnel(tunnel, context.environment().random());
+        scheduleExpansion(tunnel);
         retireSurplusTunnel(tunnel);
         maintainTunnels();
         notifyDemands();
@@ -151,6 +162,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         ranking.demoteTunnel(tunnel);
     }
 
+    private void scheduleExpansion(OriginTunnel tunnel) {
+        expansionMillis =
+                Math.min(expansionMillis, context.getNowMillis() + tunnel.getRoundTripMillis() + STORE_MILLIS);
+    }
+
     private boolean needsTunnels() {
         return !closed && (kind == PoolKind.CLIENT || !demands.isEmpty());
     }
@@ -168,7 +184,9 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             return;
         }
         long nowMillis = context.getNowMillis();
-        long deadlineMillis = Long.MAX_VALUE;
+        boolean expanded = nowMillis >= expansionMillis;
+        int targetCount = expanded ? kind.getTunnelCount() : 1;
+        long deadlineMillis = expanded ? Long.MAX_VALUE : expansionMillis;
         List<TunnelPath> paths = new ArrayList<>();
         for (OriginTunnel tunnel : ranking.getTunnels()) {
             if (!isDueForReplacement(tunnel) && !tunnel.getPath().fallback()) {
@@ -178,8 +196,8 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                         deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
             }
         }
-        if (paths.size() < kind.getTunnelCount()) {
-            buildScheduler.startBuilds(paths, kind.getTunnelCount());
+        if (paths.size() < targetCount) {
+            buildScheduler.startBuilds(paths, targetCount);
             buildScheduler.startFallbackBuilds(getWorkingPaths(), ranking.countSuspectTunnels());
             deadlineMillis = nowMillis + INCOMPLETE_POLL_MILLIS;
         }

@@ -7,10 +7,11 @@ public enum PoolKind {
     /** Keeps two tunnels on each first hop ready at all times, because a lookup must not wait for a build. */
     CLIENT(4, 10 * 60_000),
     /**
-     * Builds one tunnel on each first hop while there is demand, and holds no tunnel or timer otherwise. Retries keep up
-     * the demand, so without the short lifetime two last relays that discard stores would be kept until the record lapsed.
+     * Builds one tunnel when demand begins, and one on the other first hop if the demand outlasts a usual publish. It holds
+     * no tunnel or timer without demand. A tunnel lasts for one failing publish: retries keep up the demand, so two last
+     * relays that discard stores would otherwise be kept until the record lapsed.
      */
-    SERVICE(2, 6_000);
+    SERVICE(2, 12_000);
 
     private final int tunnelCount;
     private final long meanLifetimeMillis;

@@ -139,7 +139,7 @@ class TunnelPoolTest {
 
         Cancellable demand =
                 pool.addDemand(() -> readyCounts.add(pool.getTunnels().size()));
-        fixture.scheduler.advanceTime(1_000);
+        fixture.scheduler.advanceTime(2_000);
         demand.cancel();
         fixture.scheduler.advanceTime(3_000);
 
@@ -151,13 +151,26 @@ class TunnelPoolTest {
     }
 
     @Test
+    void usualPublishCostsOneBuild() {
+        TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
+        Cancellable demand = pool.addDemand(() -> {});
+        fixture.scheduler.runUntil(() -> !pool.getTunnels().isEmpty(), 1_000);
+
+        fixture.scheduler.advanceTime(pool.getTunnels().get(0).getRoundTripMillis() + 400);
+        demand.cancel();
+        fixture.scheduler.advanceTime(10_000);
+
+        assertThat(fixture.getStartedBuildCount()).isEqualTo(1);
+    }
+
+    @Test
     void servicePoolGivesTheRetryOfAFailedPublishNewTunnels() {
         TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
         pool.addDemand(() -> {});
-        fixture.scheduler.advanceTime(1_000);
+        fixture.scheduler.advanceTime(2_000);
         List<Tunnel> firstTunnels = pool.getTunnels();
 
-        fixture.scheduler.advanceTime(8_000);
+        fixture.scheduler.advanceTime(15_000);
 
         assertThat(pool.getTunnels()).hasSize(2).doesNotContainAnyElementsOf(firstTunnels);
     }

@@ -68,7 +68,7 @@ final class VersionArchive {
                 .findFirst();
     }
 
-    private void addRecord(RoutingKey routingKey, byte[] bytes) {
+    void addRecord(RoutingKey routingKey, byte[] bytes) {
         SignedRecord record = SignedRecord.decode(environment.crypto(), bytes);
         NavigableMap<VersionStamp, SignedRecord> versions =
                 versionsByKey.computeIfAbsent(routingKey, unused -> new TreeMap<>());

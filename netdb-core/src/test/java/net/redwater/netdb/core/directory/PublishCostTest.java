@@ -1,0 +1,114 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+
+/** What a publish costs the network when it succeeds, and at most when it fails. */
+class PublishCostTest {
+    private static final int REPLICA_COUNT = 8;
+    private static final long LIFETIME_MILLIS = TestRecords.PARAMETERS.serviceLifetimeMillis();
+
+    private final DirectoryFixture fixture = new DirectoryFixture(REPLICA_COUNT);
+    private final Publisher publisher = fixture.clientRouter.createPublisher();
+    private final List<OperationResult.Status> statuses = new ArrayList<>();
+    private int ignoredQueryCount;
+
+    @Test
+    void onlyTheCandidatesForTheFloodAskForAnUpload() {
+        List<DatagramType> types = new ArrayList<>();
+        fixture.network.setFilter(datagram -> types.add(DatagramType.of(datagram.bytes())));
+
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+
+        assertThat(types).filteredOn(DatagramType.UPLOAD_REQUEST::equals).hasSize(4);
+        assertThat(types).containsOnlyOnce(DatagramType.UPLOAD);
+    }
+
+    @Test
+    void silentReplicaIsFloodedOnce() {
+        ignoreQueries(RequestType.FLOOD, fixture.getClosest());
+        DirectoryFixture.Router source = fixture.getClosest().get(0);
+        fixture.getClosest().stream()
+                .filter(router -> !router.equals(source))
+                .forEach(router -> router.handlerOverrides.put(RequestType.STORE, request -> {}));
+
+        fixture.publish(1);
+
+        assertThat(ignoredQueryCount).isEqualTo(REPLICA_COUNT - 1);
+    }
+
+    @Test
+    void retryThatUploadsToAllReplicasCausesNoFlood() {
+        ignoreQueries(RequestType.STORE, fixture.getClosest());
+        keepAlive();
+        fixture.advanceTime(500);
+        restoreReplicas();
+        ignoreQueries(RequestType.FLOOD, fixture.getClosest());
+
+        fixture.advanceTime(5_000);
+
+        assertThat(statuses).containsExactly(OperationResult.Status.SAVED);
+        assertThat(ignoredQueryCount).isZero();
+    }
+
+    @Test
+    void attemptsOnSilentReplicasBecomeRarer() {
+        ignoreQueries(RequestType.STORE, fixture.getClosest());
+        keepAlive();
+
+        fixture.advanceTime(9_500);
+        assertThat(ignoredQueryCount / REPLICA_COUNT)
+                .as("attempts of the first publish")
+                .isBetween(4, 5);
+
+        fixture.advanceTime(60_000);
+        ignoredQueryCount = 0;
+        fixture.advanceTime(300_000);
+        assertThat(ignoredQueryCount / REPLICA_COUNT)
+                .as("attempts in 5 later minutes")
+                .isBetween(20, 33);
+    }
+
+    @Test
+    void recordIsRenewedIfReplicasRecoverShortlyBeforeItLapses() {
+        keepAlive();
+        fixture.advanceTime(1_000);
+        ignoreQueries(RequestType.STORE, fixture.getClosest());
+        keepAlive();
+        fixture.advanceTime(LIFETIME_MILLIS - 26_000);
+        int failureCount = statuses.size();
+        fixture.network.getScheduler().runUntil(() -> statuses.size() > failureCount, 15_000);
+
+        restoreReplicas();
+        fixture.advanceTime(5_000);
+
+        assertThat(statuses).endsWith(OperationResult.Status.UNAVAILABLE, OperationResult.Status.SAVED);
+    }
+
+    private void keepAlive() {
+        publisher.keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {
+            @Override
+            public void handleResult(OperationResult result) {
+                statuses.add(result.getStatus());
+            }
+        });
+    }
+
+    private void ignoreQueries(RequestType type, List<DirectoryFixture.Router> replicas) {
+        ignoredQueryCount = 0;
+        replicas.forEach(router -> router.handlerOverrides.put(type, request -> ignoredQueryCount++));
+    }
+
+    private void restoreReplicas() {
+        fixture.getClosest().forEach(router -> router.handlerOverrides.clear());
+    }
+}
