@@ -121,6 +121,21 @@ class FloodfillTest {
     }
 
     @Test
+    void reportsCatchingUpAfterEveryPeerHasFailedUntilItCanAnswer() {
+        fixture.floodfills.values().forEach(router -> router.host.crashProcess());
+        floodfill.restart();
+        fixture.advanceTime(10_000);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
+        assertThat(floodfill.server.isCatchingUp()).isTrue();
+        fixture.floodfills.values().stream()
+                .filter(router -> !router.equals(floodfill))
+                .forEach(DirectoryFixture.Router::restart);
+        fixture.advanceTime(10_000);
+        assertThat(fixture.query(floodfill)).isInstanceOf(DirectoryReply.Answer.class);
+        assertThat(floodfill.server.isCatchingUp()).isFalse();
+    }
+
+    @Test
     void newReplicaReadsFromTheFormerGroups() {
         store(record);
         fixture.advanceTime(200);
