@@ -49,14 +49,26 @@ both. "Answer before catch-up" lies outside promise 1's precondition, and only t
 
 ## An independent reading of the preconditions
 
-A review of the code, by a model that had not written it, found the checks of staleness, of the 10 s limit and of "2 of 8" as strict
-as specified, and these allowances more generous. None has been tightened yet; the first three matter most.
+A review of the code, by a model that had not written it, found the checks of staleness, of the 10 s limit and of "2 of 8"
+as strict as specified, and six allowances more generous. Another model, which wrote none of the protocol, narrowed them.
+Each row has a test in which the check fails.
 
-| Where | What it excuses |
+| What was excused | What is still excused | Why that much is needed |
+|---|---|---|
+| Promise 2: an unknown version, if any failed publish had that body; on several hosts, also after any fault of the publisher | The version that R1 prescribes above one that the failed publish could have been shown. On several hosts, a version signed in the last 3 s before a process that was killed stopped running. | A failed publish reports only its first version, and a killed process loses the end of its history. |
+| Lost data: any return from a hostile mode, and any three quits since the save | A replica that was discarding stores during the save. Three quits, if a table can still list the first when the third happens. No quit excuses a stale confirmed answer. | A save needs only 3 copies, and nothing replaces a copy before its holder is removed. |
+| Tables were uncertain for 125 s after any outage of 60 s, even splits included, and long-removed floodfills counted toward a mass outage | Uncertain from 75 to 90 s after a return, widened by the clock difference, or from the earliest removal if that is uncertain too. No removal is assumed while half are silent. | The checker reads no tables. The 15 s are 5 s of recovery and one slot. R8 grants the 60 s by which a removal may lag. |
+| Every reader on a side without half of the floodfills, and for 5 s after its own restart or pause | Replicas on another side count as faulty for that reader. It need not return what the other side has saved since the split. | No message carries such a save across, and 3 reachable replicas suffice to save. One side must give way; the main side's readers get no such exception. |
+| A new floodfill counted as faulty for 25 s and twice the skew beyond its probation | It is never faulty. Its admission is uncertain as a readmission is. | As above. |
+| Promise 3: a replica that missed a store, once 3 of the 8 were faulty | Only if, besides, no healthy one of the 8 closest held the record throughout the 60 s. | There is nobody to copy from. |
+
+One allowance is new. A reader with fewer than 3 running routers outside NAT on its side (seed 262) has no tunnel, and R11
+forbids asking directly, so no implementation can answer. Only `BUSY` and `UNAVAILABLE` are excused there, and counted under
+`outside_precondition`. A stale answer, `NOT_FOUND` or a call that never ends is still a violation.
+
+Seeds 1 to 500 on the routers of `43cc509`, with all changes together:
+
+| Checker | Failing seeds |
 |---|---|
-| Promise 2, `mayBeUnrecorded` | An unknown version, if any failed publish had that body; on several hosts, also after the publisher's pause or partition. |
-| `FaultInterval.losesData` | Returning from any hostile mode counts as a loss of data. Three quits in sequence void promise 1 until the next save, which could hide a failure to replicate again. |
-| `RemovalEstimator` | Tables count as uncertain for 125 s after a return, and `isMassOutage` counts floodfills that were removed long ago. |
-| `PartitionResolver` | Readers on a side without half of the floodfills, even if they reach 6 of the 8 closest. |
-| `PlanTranslator` | A new floodfill, for 25 s and twice the clock skew beyond its probation. |
-| `ReplicaChecker` | A replica that missed a store, once 3 of the 8 are faulty. |
+| Before | 262, 414 |
+| After | 414; 177 (3 of 7 replicas are new, and 1 has crashed); 494 (the reader is cut off with all 8 closest, and 6 of them restart there) |

@@ -1,39 +1,82 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.List;
+import java.util.function.Predicate;
+
 /** A period in which a router is faulty. {@code untilMicros} is {@link #NEVER} if the fault is not undone. */
 record FaultInterval(Kind kind, long fromMicros, long untilMicros, String description) {
     /** Later than any run, and far enough from overflow to add durations to. */
     static final long NEVER = Long.MAX_VALUE / 2;
 
-    /** A router counts as faulty for this long after it returns. */
+    /** A replica counts as faulty for this long after it returns. */
     static final long RECOVERY_MICROS = 5_000_000;
 
     /** The silence after which the network starts to remove a floodfill. */
     static final long REMOVAL_TIMEOUT_MICROS = 60_000_000;
 
     enum Kind {
-        /** Crashed with its disk kept, paused, or cut off. */
-        UNREACHABLE,
+        /** Crashed with its disk kept. */
+        CRASHED,
         /** Crashed, and restarted with an old or empty disk. */
         DISK_LOSS,
-        /** Misbehaving as a floodfill. */
-        HOSTILE
+        PAUSED,
+        /** Outside the main component of a partitioned network. */
+        CUT_OFF,
+        /** Misbehaving as a floodfill, but storing whatever it acknowledges. */
+        HOSTILE,
+        /** Misbehaving as a floodfill, and discarding stores that it acknowledges. */
+        DISCARDING;
+
+        boolean isHostile() {
+            return this == HOSTILE || this == DISCARDING;
+        }
+
+        boolean isCrash() {
+            return this == CRASHED || this == DISK_LOSS;
+        }
     }
 
+    /** Returns the periods of uninterrupted silence: consecutive faults add up to a removal. */
+    static List<Period> mergeOutages(List<FaultInterval> faults) {
+        return mergeFaults(faults, kind -> !kind.isHostile());
+    }
+
+    /** Returns the union, recovery included, of the faults whose kind matches {@code filter}. */
+    static List<Period> mergeFaults(List<FaultInterval> faults, Predicate<Kind> filter) {
+        return faults.isEmpty()
+                ? List.of()
+                : Period.merge(faults.stream()
+                        .filter(fault -> filter.test(fault.kind))
+                        .map(fault -> new Period(fault.fromMicros, fault.untilMicros + RECOVERY_MICROS))
+                        .toList());
+    }
+
+    /** Returns whether the fault or the recovery from it overlaps the range. */
     boolean overlaps(long startMicros, long endMicros) {
         return fromMicros <= endMicros && startMicros < untilMicros + RECOVERY_MICROS;
     }
 
-    /**
-     * Returns whether data acknowledged after {@code startMicros} may be gone at {@code endMicros}: the router has
-     * returned from a disk loss or from misbehaving, or has quit and been removed.
-     */
-    boolean losesData(long startMicros, long endMicros) {
-        if (untilMicros == NEVER) {
-            return kind != Kind.HOSTILE
-                    && fromMicros >= startMicros
-                    && fromMicros + REMOVAL_TIMEOUT_MICROS <= endMicros;
-        }
-        return kind != Kind.UNREACHABLE && untilMicros >= startMicros && untilMicros <= endMicros;
+    /** Returns whether the router's process is not running at some time in the range. */
+    boolean stopsProcess(long startMicros, long endMicros) {
+        return (kind.isCrash() || kind == Kind.PAUSED) && fromMicros <= endMicros && startMicros < untilMicros;
+    }
+
+    /** Returns whether the router restarts with an old or empty disk in the range. */
+    boolean losesDisk(long startMicros, long endMicros) {
+        return kind == Kind.DISK_LOSS && endsWithin(startMicros, endMicros);
+    }
+
+    /** Returns whether the router may have discarded a store made during {@code save}, and is honest again by {@code endMicros}. */
+    boolean discardsStore(Period save, long endMicros) {
+        return kind == Kind.DISCARDING && fromMicros <= save.untilMicros() && endsWithin(save.fromMicros(), endMicros);
+    }
+
+    /** Returns whether the router falls silent permanently in the range. */
+    boolean isDepartureWithin(long startMicros, long endMicros) {
+        return untilMicros == NEVER && !kind.isHostile() && fromMicros >= startMicros && fromMicros <= endMicros;
+    }
+
+    private boolean endsWithin(long startMicros, long endMicros) {
+        return untilMicros >= startMicros && untilMicros <= endMicros;
     }
 }

@@ -27,10 +27,17 @@ final class FreshnessChecker {
     Operation checkLookup(Operation lookup, KeyHistory key) {
         checkConfirmedRead(lookup, key);
         Operation save = retainIfLive(key.findNewestSave(lookup.startMicros() - allowanceMicros), lookup);
-        if (!truth.isConnected(lookup)) {
+        LookupPrecondition precondition = new LookupPrecondition(truth, lookup, allowanceMicros);
+        Operation requiredSave = retainIfLive(precondition.findRequiredSave(key), lookup);
+        if (requiredSave != null
+                && holdsInEachEpoch(
+                        lookup, key, neighborhood -> precondition.holdsForReplicas(neighborhood, requiredSave))
+                && precondition.holdsForReader()) {
+            checkLiveKeyLookup(lookup, requiredSave, true);
+        } else if (!truth.isConnected(lookup)) {
             report.incrementCount(CheckCount.DISCONNECTED_LOOKUPS);
         } else if (save != null) {
-            checkLiveKeyLookup(lookup, key, save);
+            checkLiveKeyLookup(lookup, save, false);
         } else if (lookup.outcome().isFailure()) {
             findings.addOperation(FindingKind.FAILED_MISSING_KEY_LOOKUP, "no answer", lookup, null);
         }
@@ -41,14 +48,7 @@ final class FreshnessChecker {
         return lookup.isFound() && lookup.version() < save.version();
     }
 
-    private void checkLiveKeyLookup(Operation lookup, KeyHistory key, Operation save) {
-        long startMicros = lookup.startMicros() - allowanceMicros;
-        long endMicros = lookup.endMicros() + allowanceMicros;
-        boolean promised = holdsInEachEpoch(
-                lookup,
-                key,
-                neighborhood -> neighborhood.hasTolerableFaults(startMicros, endMicros)
-                        && neighborhood.hasTolerableDataLoss(save.startMicros() - allowanceMicros, endMicros));
+    private void checkLiveKeyLookup(Operation lookup, Operation save, boolean promised) {
         report.incrementCount(promised ? CheckCount.PROMISE_1_LOOKUPS : CheckCount.OUTSIDE_PRECONDITION_LOOKUPS);
         if (isStale(lookup, save)) {
             findings.addOperation(

@@ -11,13 +11,20 @@ import net.redwater.netdb.testbed.history.PublishHistory;
 /** What the checker knows to be true: the scenario's routers and faults, and the publishes of all hosts. */
 final class GroundTruth {
     private final List<RouterTimeline> routers;
+    private final Reachability reachability;
     private final KeySpace keySpace;
     private final FloodfillTrie floodfills;
     private final Map<KeyId, KeyHistory> publishedKeys = new LinkedHashMap<>();
 
     /** {@code routers} is ordered by router index. */
-    GroundTruth(List<RouterTimeline> routers, KeySpace keySpace, PublishHistory publishes) {
-        RemovalEstimator estimator = new RemovalEstimator(routers);
+    GroundTruth(
+            List<RouterTimeline> routers,
+            Reachability reachability,
+            AdmissionDelay readmissionDelay,
+            KeySpace keySpace,
+            PublishHistory publishes) {
+        this.reachability = reachability;
+        RemovalEstimator estimator = new RemovalEstimator(routers, readmissionDelay);
         this.routers = routers.stream()
                 .map(router -> router.withRemovals(estimator.estimateRemovals(router)))
                 .toList();
@@ -26,6 +33,14 @@ final class GroundTruth {
         for (Operation publish : publishes.publishes()) {
             publishedKeys.computeIfAbsent(publish.key(), this::createKeyHistory).addPublish(publish);
         }
+    }
+
+    List<RouterTimeline> getRouters() {
+        return routers;
+    }
+
+    Reachability getReachability() {
+        return reachability;
     }
 
     RouterTimeline getRouter(int routerIndex) {

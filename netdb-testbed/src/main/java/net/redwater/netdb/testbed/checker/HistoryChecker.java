@@ -44,18 +44,24 @@ public final class HistoryChecker {
             PublishHistory publishes,
             long clockAllowanceMicros) {
         PlanTranslator translator = new PlanTranslator(plan, measuredStartMicros);
-        GroundTruth truth = new GroundTruth(translator.createTimelines(), new PlannedKeySpace(plan), publishes);
+        GroundTruth truth = new GroundTruth(
+                translator.createTimelines(),
+                translator.createReachability(),
+                translator.createAdmissionDelay(0),
+                new PlannedKeySpace(plan),
+                publishes);
         return new HistoryChecker(truth, translator.createMeasurement(clockAllowanceMicros)).checkHost(history);
     }
 
     PartialReport checkHost(HostHistory history) {
         history.finish();
+        SnapshotIndex snapshots = new SnapshotIndex(history);
         for (RouterRecorder recorder : history.getRecorders()) {
             int routerIndex = recorder.getRouterIndex();
             IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex, history.isImported());
             recorder.forEachLookup(lookup -> checkLookup(lookup, integrity));
             recorder.forEachPublish(this::checkPublish);
-            recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, report, routerIndex));
+            recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, snapshots, report, routerIndex));
             recorder.getLeaks().forEach(leak -> findings.addLeak(routerIndex, leak));
         }
         placements.requireMatchingPositions();

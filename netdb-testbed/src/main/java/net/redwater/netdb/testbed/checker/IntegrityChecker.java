@@ -60,7 +60,7 @@ final class IntegrityChecker {
         Operation previous = newestAnswers.get(lookup.key());
         if (previous != null
                 && lookup.version() < previous.version()
-                && !reader.losesData(previous.endMicros(), lookup.endMicros())) {
+                && !reader.losesDisk(previous.endMicros(), lookup.endMicros())) {
             return "rollback from version " + previous.version() + ", accepted at "
                     + findings.formatTime(previous.endMicros()) + ",";
         }
@@ -73,18 +73,35 @@ final class IntegrityChecker {
                 && (publish.expiresAtMillis() == 0 || publish.expiresAtMillis() == lookup.expiresAtMillis());
     }
 
-    /**
-     * Returns whether the owner may have signed a version that is in no history: during a publish of the same body that
-     * continued above a higher version (R1) and then failed, or just before its process was killed.
-     */
+    /** Returns whether the owner may have signed the version of {@code lookup}, although it is in no history. */
     private boolean mayBeUnrecorded(Operation lookup, KeyHistory key) {
         Operation previous = key.findPreviousPublish(lookup.version());
-        if (previous == null) {
-            return false;
-        }
-        return key.hasFailedPublish(lookup.bodyChecksum())
-                || (publishesMayBeLost
-                        && truth.getRouter(previous.routerIndex())
-                                .isDisconnected(previous.startMicros(), lookup.endMicros() + MAX_UNRECORDED_MICROS));
+        return previous != null
+                && (key.streamPublishes().anyMatch(publish -> mayHaveSignedAgain(publish, lookup, key))
+                        || (publishesMayBeLost && mayBeLostInCrash(lookup, previous)));
+    }
+
+    /** A publish that is shown a higher version signs its body again (R1). If it then fails, it reports only the first version. */
+    private boolean mayHaveSignedAgain(Operation publish, Operation lookup, KeyHistory key) {
+        long allowanceMicros = report.measurement().clockAllowanceMicros();
+        long maxClockVersion = publish.version() + (publish.endMicros() - publish.startMicros()) / 1000 + 1;
+        return publish.outcome().isFailure()
+                && publish.bodyChecksum() == lookup.bodyChecksum()
+                && publish.startMicros() <= lookup.endMicros() + allowanceMicros
+                && key.streamPublishes()
+                        .anyMatch(shown -> shown.version() > publish.version()
+                                && shown.startMicros() <= publish.endMicros() + allowanceMicros
+                                && lookup.version() > shown.version()
+                                && lookup.version() <= Math.max(shown.version() + 1, maxClockVersion));
+    }
+
+    /** Versions count milliseconds (R1), so the distance from {@code previous} tells when the version was signed. */
+    private boolean mayBeLostInCrash(Operation lookup, Operation previous) {
+        long signedMicros = previous.startMicros() + (lookup.version() - previous.version()) * 1000;
+        RouterTimeline publisher = truth.getRouter(previous.routerIndex());
+        return signedMicros <= lookup.endMicros() + report.measurement().clockAllowanceMicros()
+                && publisher.isStopped(signedMicros, signedMicros + MAX_UNRECORDED_MICROS)
+                && publisher.hasFault(
+                        fault -> fault.kind().isCrash() && fault.fromMicros() >= signedMicros - MAX_UNRECORDED_MICROS);
     }
 }

@@ -44,7 +44,13 @@ final class KeyHistory {
     /** Returns the publish of the highest version that was saved before {@code timeMicros}. */
     @Nullable
     Operation findNewestSave(long timeMicros) {
-        return findNewest(publish -> !publish.outcome().isFailure() && publish.endMicros() < timeMicros);
+        return findNewestSave(timeMicros, save -> true);
+    }
+
+    @Nullable
+    Operation findNewestSave(long timeMicros, Predicate<Operation> filter) {
+        return findNewest(
+                publish -> !publish.outcome().isFailure() && publish.endMicros() < timeMicros && filter.test(publish));
     }
 
     @Nullable
@@ -66,13 +72,12 @@ final class KeyHistory {
                 .toList();
     }
 
-    boolean hasFailedPublish(int bodyChecksum) {
-        return findNewest(publish -> publish.outcome().isFailure() && publish.bodyChecksum() == bodyChecksum) != null;
+    Stream<Operation> streamPublishes() {
+        return publishesByVersion.values().stream();
     }
 
     Stream<Operation> streamSaves() {
-        return publishesByVersion.values().stream()
-                .filter(publish -> !publish.outcome().isFailure());
+        return streamPublishes().filter(publish -> !publish.outcome().isFailure());
     }
 
     private Neighborhood getNeighborhood(long epoch) {

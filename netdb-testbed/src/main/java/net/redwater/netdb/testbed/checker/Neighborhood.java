@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.checker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -18,6 +19,11 @@ record Neighborhood(long position, List<RouterTimeline> candidates) {
         return selectClosest(candidate -> candidate.mayBeListedAt(timeMicros));
     }
 
+    /** Returns whether {@code router} is among the closest in every table at {@code timeMicros}. */
+    boolean isAmongClosest(RouterTimeline router, long timeMicros) {
+        return router.isListedAt(timeMicros) && getClosest(timeMicros).contains(router);
+    }
+
     private List<RouterTimeline> selectClosest(Predicate<RouterTimeline> isMember) {
         List<RouterTimeline> closest = new ArrayList<>(GROUP_SIZE);
         for (int index = 0; index < candidates.size() && closest.size() < GROUP_SIZE; index++) {
@@ -30,12 +36,27 @@ record Neighborhood(long position, List<RouterTimeline> candidates) {
 
     /** Returns whether fewer than a third of the closest are faulty in the range: at most 2 of 8. */
     boolean hasTolerableFaults(long startMicros, long endMicros) {
-        return isBelowOneThird(startMicros, endMicros, replica -> replica.isFaulty(startMicros, endMicros));
+        return isBelowOneThird(replica -> replica.isFaulty(startMicros, endMicros), startMicros, endMicros);
     }
 
-    /** Returns whether fewer than a third of the closest lose their data in the range. */
-    boolean hasTolerableDataLoss(long startMicros, long endMicros) {
-        return isBelowOneThird(startMicros, endMicros, replica -> replica.losesData(startMicros, endMicros));
+    /**
+     * Returns whether fewer than a third of the closest have lost the record of {@code save} by {@code endMicros}. One
+     * that quits counts only until every table has replaced it, since its successor has to copy the record (R7).
+     */
+    boolean hasTolerableDataLoss(Period save, long endMicros) {
+        long lastDepartureMicros = endMicros - FaultInterval.REMOVAL_TIMEOUT_MICROS;
+        LongPredicate isTolerableAt = timeMicros -> isBelowOneThird(
+                replica -> replica.hasFault(fault -> fault.losesDisk(save.fromMicros(), endMicros)
+                        || fault.discardsStore(save, endMicros)
+                        || fault.isDepartureWithin(save.fromMicros(), Math.min(timeMicros, lastDepartureMicros))),
+                timeMicros);
+        for (RouterTimeline candidate : candidates) {
+            if (candidate.hasFault(fault -> fault.isDepartureWithin(save.fromMicros(), lastDepartureMicros)
+                    && !isTolerableAt.test(fault.fromMicros()))) {
+                return false;
+            }
+        }
+        return isTolerableAt.test(save.fromMicros()) && isTolerableAt.test(endMicros);
     }
 
     /** Returns whether none of the closest is hostile or loses its data in the range. */
@@ -44,8 +65,14 @@ record Neighborhood(long position, List<RouterTimeline> candidates) {
         return getShare(startMicros, untrustworthy) == 0 && getShare(endMicros, untrustworthy) == 0;
     }
 
-    private boolean isBelowOneThird(long startMicros, long endMicros, Predicate<RouterTimeline> predicate) {
-        return getShare(startMicros, predicate) < 1.0 / 3 && getShare(endMicros, predicate) < 1.0 / 3;
+    /** Returns whether fewer than a third of the closest match, in the tables of each of {@code timesMicros}. */
+    boolean isBelowOneThird(Predicate<RouterTimeline> predicate, long... timesMicros) {
+        for (long timeMicros : timesMicros) {
+            if (getShare(timeMicros, predicate) >= 1.0 / 3) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the fraction of the closest at {@code timeMicros} that match, or 1 if no floodfill is left. While tables may differ, it takes the table with the most matches. */

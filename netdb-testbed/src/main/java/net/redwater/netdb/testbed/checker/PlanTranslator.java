@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Group;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -16,12 +17,6 @@ import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 
 /** Translates a plan, whose times count from {@code measuredStartMicros}, into the checker's model. */
 final class PlanTranslator {
-    /** An admission is announced this long ahead, however short the probation is. */
-    private static final long MIN_ADMISSION_DELAY_MICROS = 75_000_000;
-
-    /** A new floodfill's startup, and the rounding of admission times to 10 s. */
-    private static final long ADMISSION_SLACK_MICROS = 20_000_000;
-
     private final Plan plan;
     private final long measuredStartMicros;
     private final List<Group> cutOffGroups;
@@ -39,6 +34,22 @@ final class PlanTranslator {
 
     List<RouterTimeline> createTimelines() {
         return plan.getRouters().stream().map(this::createTimeline).toList();
+    }
+
+    Reachability createReachability() {
+        return new Reachability(
+                plan.getPartitions().stream()
+                        .map(group -> new Reachability.Partition(toPeriod(group.interval()), group.memberIndexes()))
+                        .toList(),
+                routerIndex -> {
+                    PlannedRouter router = plan.getRouters().get(routerIndex);
+                    return router.isFirewalled() ? FaultInterval.NEVER : getJoinMicros(router);
+                });
+    }
+
+    AdmissionDelay createAdmissionDelay(long probationMillis) {
+        return new AdmissionDelay(
+                probationMillis * 1000, 2 * plan.getScenario().network().clockSkewMillis() * 1000);
     }
 
     Measurement createMeasurement(long clockAllowanceMicros) {
@@ -76,21 +87,14 @@ final class PlanTranslator {
             return Period.at(FaultInterval.NEVER);
         }
         if (router.isEstablishedOnArrival()) {
-            return Period.at(router.origin() == PlannedRouter.Origin.INITIAL ? 0 : toMicros(router.joinMillis()));
+            return Period.at(getJoinMicros(router));
         }
-        long probationMicros = plan.getScenario().network().probationMillis() * 1000;
-        long clockDifferenceMicros = 2 * plan.getScenario().network().clockSkewMillis() * 1000;
-        long maxDelayMicros =
-                Math.max(probationMicros, MIN_ADMISSION_DELAY_MICROS) + ADMISSION_SLACK_MICROS + clockDifferenceMicros;
-        long joinMicros = toMicros(router.joinMillis());
-        long latestMicros = joinMicros + maxDelayMicros;
-        for (FaultInterval fault : faults) {
-            // A candidate that falls silent may have to start over.
-            if (fault.kind() != FaultInterval.Kind.HOSTILE && fault.fromMicros() < latestMicros) {
-                latestMicros = Math.max(latestMicros, fault.untilMicros() + maxDelayMicros);
-            }
-        }
-        return new Period(joinMicros + Math.max(0, probationMicros - clockDifferenceMicros), latestMicros);
+        return createAdmissionDelay(plan.getScenario().network().probationMillis())
+                .boundAdmission(getJoinMicros(router), FaultInterval.mergeOutages(faults));
+    }
+
+    private long getJoinMicros(PlannedRouter router) {
+        return router.origin() == PlannedRouter.Origin.INITIAL ? 0 : toMicros(router.joinMillis());
     }
 
     /** A hostile relay is no fault here: the promises allow only for faulty replicas. */
@@ -100,21 +104,23 @@ final class PlanTranslator {
             switch (fault.kind()) {
                 case CRASH ->
                     faults.add(createFault(
-                            fault.disk() == DiskState.KEPT
-                                    ? FaultInterval.Kind.UNREACHABLE
-                                    : FaultInterval.Kind.DISK_LOSS,
+                            fault.disk() == DiskState.KEPT ? FaultInterval.Kind.CRASHED : FaultInterval.Kind.DISK_LOSS,
                             fault.interval(),
                             "crashed with disk " + fault.disk()));
-                case PAUSE -> faults.add(createFault(FaultInterval.Kind.UNREACHABLE, fault.interval(), "paused"));
+                case PAUSE -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "paused"));
                 case HOSTILE_FLOODFILL ->
                     faults.add(createFault(
-                            FaultInterval.Kind.HOSTILE, fault.interval(), "hostile in mode " + fault.mode()));
+                            fault.mode() == MisbehaviorMode.ACK_AND_DROP || fault.mode() == MisbehaviorMode.MIXED
+                                    ? FaultInterval.Kind.DISCARDING
+                                    : FaultInterval.Kind.HOSTILE,
+                            fault.interval(),
+                            "hostile in mode " + fault.mode()));
                 case PARTITION, HOSTILE_RELAY -> {}
             }
         }
         for (Group group : cutOffGroups) {
             if (group.memberIndexes().get(routerIndex)) {
-                faults.add(createFault(FaultInterval.Kind.UNREACHABLE, group.interval(), "cut off"));
+                faults.add(createFault(FaultInterval.Kind.CUT_OFF, group.interval(), "cut off"));
             }
         }
         faults.sort(Comparator.comparingLong(FaultInterval::fromMicros));
@@ -122,8 +128,14 @@ final class PlanTranslator {
     }
 
     private FaultInterval createFault(FaultInterval.Kind kind, Interval interval, String description) {
-        long untilMicros = interval.isPermanent() ? FaultInterval.NEVER : toMicros(interval.untilMillis());
-        return new FaultInterval(kind, toMicros(interval.fromMillis()), untilMicros, description);
+        Period period = toPeriod(interval);
+        return new FaultInterval(kind, period.fromMicros(), period.untilMicros(), description);
+    }
+
+    private Period toPeriod(Interval interval) {
+        return new Period(
+                toMicros(interval.fromMillis()),
+                interval.isPermanent() ? FaultInterval.NEVER : toMicros(interval.untilMillis()));
     }
 
     private long toMicros(long scenarioMillis) {

@@ -1,85 +1,93 @@
 package net.redwater.netdb.testbed.checker;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** Bounds the times at which silent floodfills are removed and readmitted, from the membership protocol's timeouts. */
 final class RemovalEstimator {
-    /** The removal timeout or the delay of a readmission, plus the lag of a router's table (R8). */
-    private static final long SETTLING_MICROS = 120_000_000;
+    /** The removal timeout plus the lag of a router's table (R8). */
+    private static final long MAX_REMOVAL_DELAY_MICROS = FaultInterval.REMOVAL_TIMEOUT_MICROS + 60_000_000;
+
+    /** R15 stops blocking removals once every record has expired, which takes longer than this. */
+    private static final long MIN_BLOCKING_MICROS = 3_600_000_000L;
 
     private final List<RouterTimeline> floodfills;
+    private final AdmissionDelay readmissionDelay;
 
-    /** The periods, in order, in which a third of the floodfills are silent, so that none is removed (R15). */
+    /** The periods, in order, in which a third of the floodfills are silent, so that removals may be blocked. */
     private final List<Period> massOutages = new ArrayList<>();
 
-    RemovalEstimator(List<RouterTimeline> routers) {
+    /** The periods, in order, in which half of the floodfills are silent, so that none may be removed (R15). */
+    private final List<Period> majorityOutages = new ArrayList<>();
+
+    RemovalEstimator(List<RouterTimeline> routers, AdmissionDelay readmissionDelay) {
+        this.readmissionDelay = readmissionDelay;
         floodfills = routers.stream().filter(RouterTimeline::isFloodfill).toList();
         long[] bounds = floodfills.stream()
-                .flatMap(floodfill -> mergeOutages(floodfill).stream())
+                .flatMap(floodfill -> floodfill.listOutages().stream())
                 .flatMapToLong(outage -> LongStream.of(outage.fromMicros(), outage.untilMicros()))
                 .distinct()
                 .sorted()
                 .toArray();
         for (int index = 1; index < bounds.length; index++) {
-            if (isMassOutage(bounds[index - 1])) {
-                massOutages.add(new Period(bounds[index - 1], bounds[index]));
-            }
+            classifyPeriod(new Period(bounds[index - 1], bounds[index]));
         }
     }
 
     Removals estimateRemovals(RouterTimeline router) {
         List<Period> possible = new ArrayList<>();
         List<Period> certain = new ArrayList<>();
-        for (Period outage : mergeOutages(router)) {
+        List<Period> outages = router.listOutages();
+        for (Period outage : outages) {
             long earliestMicros = outage.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS;
-            if (earliestMicros <= outage.untilMicros()) {
-                possible.add(new Period(earliestMicros, findSettledTime(outage.untilMicros())));
-                certain.add(new Period(findSettledTime(outage.fromMicros()), outage.untilMicros()));
+            if (earliestMicros <= outage.untilMicros() && !isRemovalForbidden(outage)) {
+                List<Period> interruptions = new ArrayList<>(outages);
+                interruptions.addAll(massOutages);
+                Period readmission = readmissionDelay.boundAdmission(
+                        outage.untilMicros() - FaultInterval.RECOVERY_MICROS, interruptions);
+                possible.add(new Period(earliestMicros, readmission.untilMicros()));
+                long latestMicros = findLatestRemovalTime(outage);
+                if (latestMicros < outage.untilMicros()) {
+                    certain.add(new Period(latestMicros, readmission.fromMicros()));
+                }
             }
         }
         return new Removals(List.copyOf(possible), List.copyOf(certain));
     }
 
-    /** Returns when every table reflects a change at {@code changeMicros}; a mass outage restarts the wait. */
-    private long findSettledTime(long changeMicros) {
-        long startMicros = changeMicros;
-        for (Period outage : massOutages) {
-            if (outage.fromMicros() < startMicros + SETTLING_MICROS) {
-                startMicros = Math.max(startMicros, outage.untilMicros());
+    private boolean isRemovalForbidden(Period outage) {
+        return Period.merge(majorityOutages).stream()
+                .anyMatch(blocked -> blocked.contains(outage.fromMicros())
+                        && outage.untilMicros()
+                                <= Math.min(blocked.untilMicros(), blocked.fromMicros() + MIN_BLOCKING_MICROS));
+    }
+
+    /** Returns when every table lacks a floodfill whose {@code outage} continues; a mass outage restarts the wait. */
+    private long findLatestRemovalTime(Period outage) {
+        return Period.findEndOfWait(outage.fromMicros(), MAX_REMOVAL_DELAY_MICROS, massOutages);
+    }
+
+    /** Requires that all earlier periods are classified, since they decide who has been removed. */
+    private void classifyPeriod(Period period) {
+        long timeMicros = period.fromMicros();
+        int listedCount = 0;
+        int silentCount = 0;
+        for (RouterTimeline floodfill : floodfills) {
+            List<Period> current = floodfill.listOutages().stream()
+                    .filter(outage -> outage.contains(timeMicros))
+                    .toList();
+            if (floodfill.admission().fromMicros() <= timeMicros
+                    && current.stream().allMatch(outage -> timeMicros < findLatestRemovalTime(outage))) {
+                listedCount++;
+                silentCount += current.size();
             }
         }
-        return startMicros + SETTLING_MICROS;
-    }
-
-    private boolean isMassOutage(long timeMicros) {
-        List<RouterTimeline> established = floodfills.stream()
-                .filter(floodfill -> floodfill.admission().fromMicros() <= timeMicros)
-                .toList();
-        long silentCount = established.stream()
-                .filter(floodfill -> floodfill.isDisconnected(timeMicros, timeMicros))
-                .count();
-        return 3 * silentCount >= established.size();
-    }
-
-    /** Returns the periods of uninterrupted silence, recovery included: consecutive faults add up to a removal. */
-    private static List<Period> mergeOutages(RouterTimeline router) {
-        Deque<Period> outages = new ArrayDeque<>();
-        List<FaultInterval> faults = router.faults().stream()
-                .filter(fault -> fault.kind() != FaultInterval.Kind.HOSTILE)
-                .sorted(Comparator.comparingLong(FaultInterval::fromMicros))
-                .toList();
-        for (FaultInterval fault : faults) {
-            boolean continues = !outages.isEmpty() && outages.getLast().contains(fault.fromMicros());
-            Period previous = continues ? outages.removeLast() : Period.at(fault.fromMicros());
-            outages.add(new Period(
-                    previous.fromMicros(),
-                    Math.max(previous.untilMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS)));
+        if (3 * silentCount >= listedCount) {
+            massOutages.add(period);
         }
-        return List.copyOf(outages);
+        if (2 * silentCount >= listedCount) {
+            majorityOutages.add(period);
+        }
     }
 }

@@ -18,11 +18,18 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     private final GroundTruth truth;
     private final RouterTimeline replica;
     private final PlacementIndex placements;
+    private final SnapshotIndex snapshots;
     private final PartialReport report;
     private final FindingWriter findings;
     private final Map<Long, Acknowledgement> acknowledgementsByPosition = new LinkedHashMap<>();
 
-    ReplicaChecker(GroundTruth truth, PlacementIndex placements, PartialReport report, int routerIndex) {
+    ReplicaChecker(
+            GroundTruth truth,
+            PlacementIndex placements,
+            SnapshotIndex snapshots,
+            PartialReport report,
+            int routerIndex) {
+        this.snapshots = snapshots;
         this.truth = truth;
         this.placements = placements;
         this.report = report;
@@ -92,26 +99,34 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     }
 
     /**
-     * Returns whether the replica was among the closest throughout the window, and either could be reached by the
-     * store itself or had a quorum to catch up from.
+     * Returns whether the replica was among the closest throughout the window, and the record within its reach: on one
+     * of the closest that was not faulty in the window, or with a quorum as promise 1 requires.
      */
     private boolean couldObtainRecord(HeldVersion held, Operation save, long windowStartMicros) {
         Neighborhood neighborhood = held.neighborhood();
         long nowMicros = held.timeMicros();
-        if (!isAmongClosest(neighborhood, windowStartMicros) || !isAmongClosest(neighborhood, nowMicros)) {
+        if (!neighborhood.isAmongClosest(replica, windowStartMicros)
+                || !neighborhood.isAmongClosest(replica, nowMicros)) {
             return false;
         }
-        if (truth.isConnected(save)
-                && isAmongClosest(neighborhood, save.startMicros())
-                && !replica.isFaulty(save.startMicros(), nowMicros)) {
-            return true;
-        }
-        return neighborhood.hasTolerableFaults(windowStartMicros, nowMicros)
-                && neighborhood.hasTolerableDataLoss(save.startMicros(), nowMicros);
+        return held.version() >= save.version()
+                || neighborhood.getClosest(nowMicros).stream()
+                        .anyMatch(peer -> isSource(peer, held, save, windowStartMicros))
+                || (neighborhood.hasTolerableFaults(windowStartMicros, nowMicros)
+                        && neighborhood.hasTolerableDataLoss(
+                                new Period(save.startMicros(), save.endMicros()), nowMicros));
     }
 
-    private boolean isAmongClosest(Neighborhood neighborhood, long timeMicros) {
-        return replica.isListedAt(timeMicros)
-                && neighborhood.getClosest(timeMicros).contains(replica);
+    /** Returns whether {@code peer} could serve the record throughout the window, by its snapshots or since the store reached it. */
+    private boolean isSource(RouterTimeline peer, HeldVersion held, Operation save, long windowStartMicros) {
+        Neighborhood neighborhood = held.neighborhood();
+        if (peer.isFaulty(windowStartMicros, held.timeMicros())
+                || !neighborhood.isAmongClosest(peer, windowStartMicros)) {
+            return false;
+        }
+        return (truth.isConnected(save)
+                        && neighborhood.isAmongClosest(peer, save.startMicros())
+                        && !peer.isFaulty(save.startMicros(), held.timeMicros()))
+                || snapshots.getVersion(peer.index(), neighborhood.position(), windowStartMicros) >= save.version();
     }
 }

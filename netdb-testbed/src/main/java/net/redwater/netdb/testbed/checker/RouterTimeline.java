@@ -36,30 +36,49 @@ record RouterTimeline(int index, long position, Period admission, List<FaultInte
         return isListedAt(0) && removals.possible().isEmpty();
     }
 
-    /** Returns whether it is faulty as a replica at any time in the range; a new replica needs time to catch up too. */
+    /** Returns whether it is faulty as a replica at any time in the range, as the main component sees it. */
     boolean isFaulty(long startMicros, long endMicros) {
-        return startMicros < admission.untilMicros() + FaultInterval.RECOVERY_MICROS
-                || hasFault(fault -> fault.overlaps(startMicros, endMicros));
+        return hasFault(fault -> fault.overlaps(startMicros, endMicros));
     }
 
-    boolean isHostile(long startMicros, long endMicros) {
-        return hasFault(fault -> fault.kind() == FaultInterval.Kind.HOSTILE && fault.overlaps(startMicros, endMicros));
+    /** Returns whether it is faulty even to the routers on its own side of every partition. */
+    boolean isFaultyOnItsSide(long startMicros, long endMicros) {
+        return hasFault(fault -> fault.kind() != FaultInterval.Kind.CUT_OFF && fault.overlaps(startMicros, endMicros));
     }
 
     boolean isDisconnected(long startMicros, long endMicros) {
-        return hasFault(fault -> fault.kind() != FaultInterval.Kind.HOSTILE && fault.overlaps(startMicros, endMicros));
+        return hasFault(fault -> !fault.kind().isHostile() && fault.overlaps(startMicros, endMicros));
     }
 
-    boolean losesData(long startMicros, long endMicros) {
-        return hasFault(fault -> fault.losesData(startMicros, endMicros));
+    boolean isStopped(long startMicros, long endMicros) {
+        return hasFault(fault -> fault.stopsProcess(startMicros, endMicros));
     }
 
-    /** Returns whether it is honest and keeps its disk throughout the range, though it may crash or pause. */
+    boolean losesDisk(long startMicros, long endMicros) {
+        return hasFault(fault -> fault.losesDisk(startMicros, endMicros));
+    }
+
+    /** Returns whether it is honest and keeps its disk throughout the range, though it may crash, pause or quit. */
     boolean isTrustworthy(long startMicros, long endMicros) {
-        return !isHostile(startMicros, endMicros) && !losesData(startMicros, endMicros);
+        return !losesDisk(startMicros, endMicros)
+                && !hasFault(fault -> fault.kind().isHostile() && fault.overlaps(startMicros, endMicros));
     }
 
-    private boolean hasFault(Predicate<FaultInterval> predicate) {
+    List<Period> listOutages() {
+        return FaultInterval.mergeOutages(faults);
+    }
+
+    /** Returns the start of the first period outside the main component that overlaps the range, or {@link FaultInterval#NEVER}. */
+    long findCutOffTime(long startMicros, long endMicros) {
+        for (Period period : FaultInterval.mergeFaults(faults, kind -> kind == FaultInterval.Kind.CUT_OFF)) {
+            if (period.overlaps(startMicros, endMicros)) {
+                return period.fromMicros();
+            }
+        }
+        return FaultInterval.NEVER;
+    }
+
+    boolean hasFault(Predicate<FaultInterval> predicate) {
         return !faults.isEmpty() && faults.stream().anyMatch(predicate);
     }
 }

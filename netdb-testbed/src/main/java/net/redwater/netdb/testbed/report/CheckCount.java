@@ -14,7 +14,7 @@ public enum CheckCount {
     CONFIRMED_READS,
     /** Lookups of live keys by connected routers outside promise 1's precondition. */
     OUTSIDE_PRECONDITION_LOOKUPS,
-    /** Lookups by routers that were paused or cut off, or had just returned. */
+    /** Lookups outside promise 1's precondition by routers that were paused or cut off, or had just returned. */
     DISCONNECTED_LOOKUPS,
     /** Lookups whose router stopped before they ended. */
     ABANDONED_LOOKUPS

@@ -18,14 +18,14 @@ class FloodfillTrieTest {
         List<RouterTimeline> routers = new ArrayList<>();
         for (int index = random.nextInt(60); index >= 0; index--) {
             FaultInterval departure = new FaultInterval(
-                    FaultInterval.Kind.UNREACHABLE, random.nextLong(runMicros), FaultInterval.NEVER, "quit");
+                    FaultInterval.Kind.CRASHED, random.nextLong(runMicros), FaultInterval.NEVER, "quit");
             routers.add(new RouterTimeline(
                     index,
                     random.nextLong(),
                     Period.at(random.nextInt(4) == 0 ? random.nextLong(runMicros) : 0),
                     random.nextInt(4) == 0 ? List.of(departure) : List.of()));
         }
-        RemovalEstimator estimator = new RemovalEstimator(routers);
+        RemovalEstimator estimator = new RemovalEstimator(routers, new AdmissionDelay(0, 0));
         routers.replaceAll(router -> router.withRemovals(estimator.estimateRemovals(router)));
         long position = random.nextLong();
         long timeMicros = random.nextLong(runMicros);

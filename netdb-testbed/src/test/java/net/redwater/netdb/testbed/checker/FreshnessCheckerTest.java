@@ -1,11 +1,13 @@
 package net.redwater.netdb.testbed.checker;
 
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.CRASHED;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.DISCARDING;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.DISK_LOSS;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.HOSTILE;
-import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.UNREACHABLE;
 import static net.redwater.netdb.testbed.history.SyntheticRecords.createFound;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
@@ -58,7 +60,7 @@ class FreshnessCheckerTest {
 
     @Test
     void countsAReplicaAsFaultyForFiveSecondsAfterItReturns() {
-        run.addFault(UNREACHABLE, 15, 20, 0, 1, 2);
+        run.addFault(CRASHED, 15, 20, 0, 1, 2);
         run.addLookup(24.9, createFound(oldVersion, false));
         run.addLookup(24.9, UNAVAILABLE);
         run.addLookup(25, UNAVAILABLE);
@@ -85,7 +87,7 @@ class FreshnessCheckerTest {
 
     @Test
     void replacesFloodfillsThatHaveQuitOnceNoTableListsThem() {
-        run.addFault(UNREACHABLE, 0, SyntheticRun.NEVER, 0, 1, 2);
+        run.addFault(CRASHED, 0, SyntheticRun.NEVER, 0, 1, 2);
         run.addLookup(100, UNAVAILABLE);
         run.addLookup(130, UNAVAILABLE);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
@@ -93,7 +95,7 @@ class FreshnessCheckerTest {
 
     @Test
     void keepsSilentFloodfillsListedWhileAThirdOfAllAreSilent() {
-        run.addFault(UNREACHABLE, 0, SyntheticRun.NEVER, 0, 1, 2, 19, 20, 21, 22, 23);
+        run.addFault(CRASHED, 0, SyntheticRun.NEVER, 0, 1, 2, 19, 20, 21, 22, 23);
         run.addLookup(130, UNAVAILABLE);
         assertThat(run.listFindings()).containsExactly(FindingKind.FAILED_LOOKUP);
     }
@@ -107,11 +109,99 @@ class FreshnessCheckerTest {
 
     @Test
     void exemptsADisconnectedReader() {
-        run.addFault(UNREACHABLE, 15, 30, SyntheticRun.READER);
+        run.addFault(CRASHED, 15, 30, SyntheticRun.READER);
         run.addLookup(20, UNAVAILABLE);
         assertThat(run.listFindings()).isEmpty();
         assertThat(run.checkHistory(0).getCount(CheckCount.DISCONNECTED_LOOKUPS))
                 .isOne();
+    }
+
+    @Test
+    void coversAReaderFromTheMomentOfItsRestart() {
+        run.addFault(CRASHED, 15, 30, SyntheticRun.READER);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void countsNoDataLossForHostileReplicasThatStoredTheRecord() {
+        run.addFault(HOSTILE, 5, 20, 0, 1, 2);
+        run.addFault(DISCARDING, 15, 20, 3, 4, 5);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void countsDataLossForReplicasThatDiscardedTheStore() {
+        run.addFault(DISCARDING, 5, 20, 0, 1, 2);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
+    void requiresReplicationBetweenSuccessiveDepartures() {
+        for (int index = 0; index < 3; index++) {
+            run.addFault(CRASHED, 20 + 70 * index, SyntheticRun.NEVER, index);
+        }
+        run.addLookup(300, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void exemptsThreeSimultaneousDeparturesButNoConfirmedStaleAnswer() {
+        run.addFault(CRASHED, 20, SyntheticRun.NEVER, 0, 1, 2);
+        run.addLookup(300, createFound(oldVersion, true));
+        assertThat(run.listFindings()).containsExactly(FindingKind.CONFIRMED_READ, FindingKind.STALE_LOOKUP);
+    }
+
+    @Test
+    void countsNoRemovedFloodfillTowardAMassOutage() {
+        run.addFault(CRASHED, 0, SyntheticRun.NEVER, 19, 20, 21, 22, 23);
+        run.addFault(CRASHED, 150, SyntheticRun.NEVER, 0, 1, 2);
+        run.addSave(200, false);
+        run.addLookup(280, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void countsNoNewReplicaAsFaulty() {
+        run.setEstablishedSecond(100, 0, 1, 2);
+        run.addLookup(100, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void coversACutOffReaderOnlyIfItReachesSixOfTheClosest() {
+        run.addPartition(15, 30, 0, 1, 2, 3, 4, 5, SyntheticRun.READER);
+        run.addPartition(45, 60, 0, 1, 2, 3, 4, SyntheticRun.READER);
+        run.addLookup(20, UNAVAILABLE);
+        run.addLookup(50, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void requiresOfACutOffReaderOnlyTheSavesBeforeThePartition() {
+        run.addPartition(15, 50, 0, 1, 2, 3, 4, 5, SyntheticRun.READER);
+        run.addSave(20, false);
+        run.addLookup(25, createFound(oldVersion, false));
+        run.addLookup(30, createFound(newVersion, false));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void exemptsOnlyTheRefusalsOfAReaderWithoutThreeRelays() {
+        int[] otherIndexes = IntStream.range(2, SyntheticRun.READER).toArray();
+        run.setEstablishedSecond(SyntheticRun.NEVER, otherIndexes);
+        run.setEstablishedSecond(0, SyntheticRun.READER);
+        run.addPartition(15, 30, otherIndexes);
+        run.addPartition(45, 60, IntStream.range(3, SyntheticRun.READER).toArray());
+        run.addLookup(20, UNAVAILABLE);
+        run.addLookup(22, new OperationResult.NotFound(false));
+        run.addLookup(24, createFound(oldVersion, false));
+        run.addLookup(50, UNAVAILABLE);
+        assertThat(run.listFindings())
+                .containsExactly(
+                        FindingKind.PROMISE_1, FindingKind.PROMISE_1, FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
     }
 
     @Test
@@ -123,7 +213,7 @@ class FreshnessCheckerTest {
 
     @Test
     void rejectsAConfirmedStaleAnswerHoweverManyReplicasCrash() {
-        run.addFault(UNREACHABLE, 15, 30, 0, 1, 2, 3, 4, 5);
+        run.addFault(CRASHED, 15, 30, 0, 1, 2, 3, 4, 5);
         run.addLookup(20, createFound(oldVersion, true));
         assertThat(run.listFindings()).containsExactly(FindingKind.CONFIRMED_READ, FindingKind.STALE_LOOKUP);
     }

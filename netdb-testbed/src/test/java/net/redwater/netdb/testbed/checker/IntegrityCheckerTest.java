@@ -38,7 +38,7 @@ class IntegrityCheckerTest {
 
     @Test
     void rejectsARollbackAcrossARestartOfTheReader() {
-        addRollbackAcross(FaultInterval.Kind.UNREACHABLE);
+        addRollbackAcross(FaultInterval.Kind.CRASHED);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2, FindingKind.STALE_LOOKUP);
     }
 
@@ -50,11 +50,45 @@ class IntegrityCheckerTest {
 
     @Test
     void exemptsAnUnknownVersionOnlyIfThePublishersHistoryCanBeIncomplete() {
-        run.addFault(FaultInterval.Kind.UNREACHABLE, 15, 18, SyntheticRun.PUBLISHER);
+        run.addFault(FaultInterval.Kind.CRASHED, 15, 18, SyntheticRun.PUBLISHER);
         run.addLookup(20, createFound(newVersion + 4500, true));
         assertThat(run.checkImportedHistory().findings().getCount(FindingKind.PROMISE_2))
                 .isZero();
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    @Test
+    void rejectsAnUnknownVersionThatWasNotSignedJustBeforeACrash() {
+        run.addFault(FaultInterval.Kind.CRASHED, 20, 22, SyntheticRun.PUBLISHER);
+        run.addFault(FaultInterval.Kind.PAUSED, 30, 32, SyntheticRun.PUBLISHER);
+        run.addPartition(40, 42, SyntheticRun.PUBLISHER);
+        for (long offsetMillis : new long[] {4500, 19_500, 29_500}) {
+            run.addLookup(50, createFound(newVersion + offsetMillis, true));
+        }
+        assertThat(run.checkImportedHistory().findings().getCount(FindingKind.PROMISE_2))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void acceptsOfAFailedPublishOnlyTheVersionAboveOneThatItWasShown() {
+        run.addFailedPublish(15, newVersion - 500);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
+        addLookupOfUnknownVersion(newVersion + 2, newVersion - 500);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    @Test
+    void rejectsAnotherVersionOfAFailedPublishThatNothingSuperseded() {
+        run.addFailedPublish(15, newVersion + 5000);
+        addLookupOfUnknownVersion(newVersion + 5001, newVersion + 5000);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    private void addLookupOfUnknownVersion(long version, long bodyVersion) {
+        run.addLookup(
+                20,
+                new OperationResult.Found(
+                        SyntheticRecords.createRecord(version), SyntheticRecords.createBody(bodyVersion), true));
     }
 
     private void addRollbackAcross(FaultInterval.Kind readerFault) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class ReplicaCheckerTest {
 
     @Test
     void countsTheSixtySecondsFromAReplicasRecovery() {
-        run.addFault(FaultInterval.Kind.UNREACHABLE, 5, 30, 0);
+        run.addFault(FaultInterval.Kind.CRASHED, 5, 30, 0);
         run.addSnapshot(94, 0, oldVersion);
         run.addSnapshot(96, 0, oldVersion);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
@@ -42,7 +43,7 @@ class ReplicaCheckerTest {
 
     @Test
     void rejectsTheLossOfAnAcknowledgedRecordInACrash() {
-        run.addFault(FaultInterval.Kind.UNREACHABLE, 11, 12, 0);
+        run.addFault(FaultInterval.Kind.CRASHED, 11, 12, 0);
         run.addAcknowledgement(10, 0, newVersion);
         run.addSnapshot(13, 0, oldVersion);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_4);
@@ -59,17 +60,42 @@ class ReplicaCheckerTest {
 
     @Test
     void countsTheSixtySecondsFromTheReadmissionOfARemovedReplica() {
-        run.addFault(FaultInterval.Kind.UNREACHABLE, 5, 100, 0);
-        run.addSnapshot(280, 0, oldVersion);
-        run.addSnapshot(290, 0, oldVersion);
+        run.addFault(FaultInterval.Kind.CRASHED, 5, 100, 0);
+        run.addSnapshot(249, 0, oldVersion);
+        run.addSnapshot(251, 0, oldVersion);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
     }
 
     @Test
     void requiresASaveFromTheOtherSideOfAPartitionOnlyAfterItsEnd() {
-        run.addFault(FaultInterval.Kind.UNREACHABLE, 5, 50, 0, 1, 2, SyntheticRun.PUBLISHER);
+        run.addFault(FaultInterval.Kind.CRASHED, 5, 50, 0, 1, 2, SyntheticRun.PUBLISHER);
         run.addSnapshot(110, 3, oldVersion);
         run.addSnapshot(120, 3, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void assumesNoRemovalDuringAnEvenSplit() {
+        run.addPartition(5, 100, IntStream.range(7, 19).toArray());
+        run.addSnapshot(166, 7, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void requiresACopyFromTheOnlyReplicaThatTheStoreReached() {
+        run.addFault(FaultInterval.Kind.CRASHED, 5, 15, 0);
+        run.addFault(FaultInterval.Kind.HOSTILE, 0, SyntheticRun.NEVER, 2, 3, 4, 5, 6, 7);
+        run.addSnapshot(90, 0, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void countsTheSixtySecondsFromWhenAnHonestReplicaHoldsTheRecord() {
+        run.addFault(FaultInterval.Kind.CRASHED, 5, 15, 0, 1);
+        run.addFault(FaultInterval.Kind.HOSTILE, 0, SyntheticRun.NEVER, 2, 3, 4, 5, 6, 7);
+        run.addSnapshot(40, 1, newVersion);
+        run.addSnapshot(99, 0, oldVersion);
+        run.addSnapshot(101, 0, oldVersion);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
     }
 

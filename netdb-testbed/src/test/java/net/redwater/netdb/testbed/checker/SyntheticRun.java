@@ -1,10 +1,12 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -46,6 +48,7 @@ final class SyntheticRun {
     };
 
     private final List<RouterTimeline> routers = new ArrayList<>();
+    private final List<Reachability.Partition> partitions = new ArrayList<>();
     private long nowMicros;
     private final HostHistory history = new HostHistory(() -> nowMicros);
 
@@ -67,6 +70,26 @@ final class SyntheticRun {
                     .faults()
                     .add(new FaultInterval(kind, toMicros(fromSecond), toMicros(untilSecond), kind.name()));
         }
+    }
+
+    /** Separates {@code cutOffIndexes} from the other routers, which count as the main component. */
+    void addPartition(double fromSecond, double untilSecond, int... cutOffIndexes) {
+        BitSet memberIndexes = new BitSet();
+        IntStream.of(cutOffIndexes).forEach(memberIndexes::set);
+        partitions.add(
+                new Reachability.Partition(new Period(toMicros(fromSecond), toMicros(untilSecond)), memberIndexes));
+        addFault(FaultInterval.Kind.CUT_OFF, fromSecond, untilSecond, cutOffIndexes);
+    }
+
+    /** Records a publish of {@code version} that fails at once. */
+    void addFailedPublish(double second, long version) {
+        getRecorderAt(second, PUBLISHER)
+                .recordPublish(
+                        SyntheticRecords.KEY,
+                        toMicros(second),
+                        SyntheticRecords.createBody(version),
+                        callback -> version);
+        getRecorderAt(second, PUBLISHER).recordStop();
     }
 
     void setEstablishedSecond(double second, int... routerIndexes) {
@@ -137,7 +160,12 @@ final class SyntheticRun {
 
     private PartialReport checkHistory(HostHistory host, long clockAllowanceMicros, List<Target> targets) {
         return new HistoryChecker(
-                        new GroundTruth(routers, KEY_SPACE, host.getPublishes()),
+                        new GroundTruth(
+                                routers,
+                                new Reachability(partitions, routerIndex -> 0),
+                                new AdmissionDelay(0, 0),
+                                KEY_SPACE,
+                                host.getPublishes()),
                         new Measurement(toMicros(0), 1000, clockAllowanceMicros, targets))
                 .checkHost(host);
     }

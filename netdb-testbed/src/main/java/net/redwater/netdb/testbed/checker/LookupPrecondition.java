@@ -1,0 +1,76 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.function.Predicate;
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** The precondition of promise 1 for one lookup, judged from its reader's side of any partition. */
+final class LookupPrecondition {
+    private static final int TUNNEL_RELAY_COUNT = 3;
+
+    private final GroundTruth truth;
+    private final Operation lookup;
+    private final RouterTimeline reader;
+    private final long allowanceMicros;
+    private final long startMicros;
+    private final long endMicros;
+
+    /** When the reader was cut off from the main component, or {@link FaultInterval#NEVER} if it is inside it. */
+    private final long cutOffMicros;
+
+    LookupPrecondition(GroundTruth truth, Operation lookup, long allowanceMicros) {
+        this.truth = truth;
+        this.lookup = lookup;
+        this.allowanceMicros = allowanceMicros;
+        reader = truth.getRouter(lookup.routerIndex());
+        startMicros = lookup.startMicros() - allowanceMicros;
+        endMicros = lookup.endMicros() + allowanceMicros;
+        cutOffMicros = reader.findCutOffTime(lookup.scheduledMicros(), lookup.endMicros());
+    }
+
+    /**
+     * Returns the newest save that the lookup has to reflect. A reader that is cut off cannot learn of a save that the
+     * other side has made since. The reverse is no exception: a side that is cut off must not report such a save.
+     */
+    @Nullable
+    Operation findRequiredSave(KeyHistory key) {
+        return key.findNewestSave(
+                startMicros,
+                save -> save.endMicros() + allowanceMicros < cutOffMicros
+                        || !isSeparatedFrom(
+                                save.routerIndex(), save.startMicros(), save.endMicros() + allowanceMicros));
+    }
+
+    /** Returns whether the reader ran throughout the lookup, and did not fail it for lack of any possible tunnel (R11). */
+    boolean holdsForReader() {
+        boolean refused = lookup.outcome() == Outcome.BUSY || lookup.outcome() == Outcome.UNAVAILABLE;
+        return !reader.isStopped(lookup.scheduledMicros(), lookup.endMicros()) && (!refused || isTunnelPossible());
+    }
+
+    boolean holdsForReplicas(Neighborhood neighborhood, Operation save) {
+        Predicate<RouterTimeline> isFaulty = replica -> replica.isFaulty(startMicros, endMicros);
+        if (cutOffMicros != FaultInterval.NEVER) {
+            isFaulty = replica -> replica.isFaultyOnItsSide(startMicros, endMicros)
+                    || isSeparatedFrom(replica.index(), startMicros - FaultInterval.RECOVERY_MICROS, endMicros);
+        }
+        // A reader that is cut off keeps the table of that moment (R15).
+        return neighborhood.isBelowOneThird(isFaulty, Math.min(cutOffMicros, startMicros), startMicros, endMicros)
+                && neighborhood.hasTolerableDataLoss(
+                        new Period(save.startMicros() - allowanceMicros, save.endMicros() + allowanceMicros),
+                        endMicros);
+    }
+
+    private boolean isTunnelPossible() {
+        return truth.getRouters().stream()
+                        .filter(relay ->
+                                truth.getReachability().canRelay(relay, reader.index(), startMicros, endMicros))
+                        .limit(TUNNEL_RELAY_COUNT)
+                        .count()
+                == TUNNEL_RELAY_COUNT;
+    }
+
+    private boolean isSeparatedFrom(int routerIndex, long fromMicros, long untilMicros) {
+        return truth.getReachability().areSeparated(reader.index(), routerIndex, fromMicros, untilMicros);
+    }
+}

@@ -1,0 +1,59 @@
+package net.redwater.netdb.testbed.checker;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.ReplicaLog;
+
+/** What the floodfills of one host held over time. A log is indexed on first use, since few runs need any. */
+final class SnapshotIndex {
+    private final Map<Integer, ReplicaLog> logsByRouterIndex = new HashMap<>();
+    private final Map<ReplicaLog, VersionChanges> changesByLog = new HashMap<>();
+
+    SnapshotIndex(HostHistory history) {
+        history.getRecorders()
+                .forEach(recorder -> logsByRouterIndex.put(recorder.getRouterIndex(), recorder.getReplicaLog()));
+    }
+
+    /** Returns the version in the last snapshot up to {@code timeMicros}; 0 if there is none or the router is on another host. */
+    long getVersion(int routerIndex, long position, long timeMicros) {
+        ReplicaLog log = logsByRouterIndex.get(routerIndex);
+        return log == null
+                ? 0
+                : changesByLog.computeIfAbsent(log, SnapshotIndex::readChanges).getVersion(position, timeMicros);
+    }
+
+    private static VersionChanges readChanges(ReplicaLog log) {
+        VersionChanges changes = new VersionChanges();
+        log.replay(changes);
+        return changes;
+    }
+
+    private static final class VersionChanges implements ReplicaLog.Visitor {
+        private final Map<Long, NavigableMap<Long, Long>> changesByPosition = new HashMap<>();
+
+        long getVersion(long position, long timeMicros) {
+            NavigableMap<Long, Long> versionsByTime = changesByPosition.get(position);
+            Map.Entry<Long, Long> change = versionsByTime == null ? null : versionsByTime.floorEntry(timeMicros);
+            return change == null ? 0 : change.getValue();
+        }
+
+        @Override
+        public void handleAcknowledgement(long position, long version, long timeMicros) {}
+
+        @Override
+        public void handleSnapshot(Map<Long, Long> versionsByPosition, long timeMicros, long wallTimeMillis) {
+            versionsByPosition
+                    .keySet()
+                    .forEach(position -> changesByPosition.computeIfAbsent(position, unused -> new TreeMap<>()));
+            changesByPosition.forEach((position, versionsByTime) -> {
+                long version = versionsByPosition.getOrDefault(position, 0L);
+                if (version != getVersion(position, timeMicros)) {
+                    versionsByTime.put(timeMicros, version);
+                }
+            });
+        }
+    }
+}
