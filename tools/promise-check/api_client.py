@@ -60,26 +60,26 @@ class ApiClient:
     def is_healthy(self) -> bool:
         return self.send_request("/health")[0] == 200
 
-    def get_closest_keys(self, service: Service) -> list[str]:
-        return self.send_request(f"/v1/replicas/{service.address}")[1]["closest"]
-
     def publish_record(self, service: Service, record: dict[str, Any]) -> Operation:
         return self._run_operation(
-            service, "/v1/records", {"key": service.private_key, **record}
+            service.key, "/v1/records", {"key": service.private_key, **record}
         )
 
     def look_up_record(self, service: Service) -> Operation:
-        return self._run_operation(service, f"/v1/records/{service.address}", None)
+        return self._run_operation(service.key, f"/v1/records/{service.address}", None)
+
+    def look_up_router(self, router_key: str) -> Operation:
+        return self._run_operation(router_key, f"/v1/records/{router_key}", None)
 
     def _run_operation(
-        self, service: Service, path: str, body: dict[str, Any] | None
+        self, key: str, path: str, body: dict[str, Any] | None
     ) -> Operation:
         start_time = time.time()
         _, reply = self.send_request(path, body)
         expiry = reply.get("expires_at")
         return Operation(
             router=self.router,
-            key=service.key,
+            key=key,
             start_time=start_time,
             end_time=time.time(),
             status=reply["status"],

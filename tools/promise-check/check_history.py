@@ -4,19 +4,17 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from history import read_history
+from history import History, read_history
 from promises import CHECKS
 
 MAX_PRINTED_VIOLATIONS = 3
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history_file", type=Path)
-    history = read_history(parser.parse_args().history_file)
+def print_verdicts(history: History) -> bool:
+    """Returns whether every check has cases and no violation."""
     print("publishes:", dict(Counter(publish.status for publish in history.publishes)))
     print("lookups:", dict(Counter(lookup.status for lookup in history.lookups)))
-    exit_code = 0
+    passed = True
     for check in CHECKS:
         verdicts = list(check(history))
         violations = [verdict for verdict in verdicts if not verdict.passed]
@@ -24,8 +22,14 @@ def main() -> int:
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print("   ", *violation.evidence)
         if violations or not verdicts:
-            exit_code = 1
-    return exit_code
+            passed = False
+    return passed
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history_file", type=Path)
+    return 0 if print_verdicts(read_history(parser.parse_args().history_file)) else 1
 
 
 if __name__ == "__main__":

@@ -1,60 +1,120 @@
-"""The fault schedule."""
-import random
+"""Injects faults into a devnet, and records them in the history."""
+import math
 import signal
 import time
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Iterator
 
-from devnet import Devnet, wait_until
-from history import Fault, History
+from api_client import Service
+from devnet import Devnet, Router, update_toml, wait_until
+from history import GROUP_SIZE, Fault, History
+from packet_filter import drop_datagrams, match_ports
+from record_store import DATABASES
 
 OUTAGE_SECONDS = 6
 # Exceeds the checker's recovery allowance, so consecutive faults do not overlap.
 GAP_SECONDS = 6
+MIN_BANDWIDTH_KBYTES_PER_SECOND = 16
 
 
-def inject_fault(
-    devnet: Devnet, history: History, kind: str, indexes: list[int]
-) -> None:
-    routers = [devnet.routers[index] for index in indexes]
-    faults = [Fault(index, kind, time.time(), float("inf")) for index in indexes]
-    history.faults.extend(faults)
-    for router in routers:
-        router.send_signal(signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
-    time.sleep(OUTAGE_SECONDS)
-    for router in routers:
-        if kind == "pause":
-            router.send_signal(signal.SIGCONT)
-            continue
-        wait_until(router.has_exited, f"router {router.key} to exit")
-        if kind == "kill_empty":
-            router.store.delete_database()
-        elif kind == "kill_old":
-            router.store.restore_backup()
-        devnet.restart_router(router)
-    for router, fault in zip(routers, faults):
-        wait_until(router.client.is_healthy, f"router {fault.router} to be healthy")
-        fault.end_time = time.time()
+@dataclass
+class FaultInjector:
+    """Each method returns GAP_SECONDS after its routers are healthy again."""
 
+    devnet: Devnet
+    history: History
+    popular_service: Service
+    publishers: list[int]
+    readers: list[int]
 
-def run_fault_schedule(
-    devnet: Devnet,
-    history: History,
-    closest: list[int],
-    reader: int,
-    seed: int,
-    kill_all: bool,
-) -> None:
-    generator = random.Random(seed)
-    steps = [
-        (kind, generator.sample(closest, 2))
-        for kind in ("kill_empty", "kill_old", "pause", "kill_kept")
-    ]
-    steps.append(("kill_kept", [reader]))
-    if kill_all:
-        steps.append(("kill_kept", closest))
-    steps.append(("pause", generator.sample(closest, 2)))
-    time.sleep(GAP_SECONDS)
-    for index in closest:
-        devnet.routers[index].store.create_backup()
-    for kind, indexes in steps:
-        inject_fault(devnet, history, kind, indexes)
+    def get_closest(self) -> list[int]:
+        now = time.time()
+        placement = self.history.find_placements(self.popular_service.key, now, now)[0]
+        return placement.ranking[:GROUP_SIZE]
+
+    def create_backups(self) -> None:
+        for router in self.devnet.routers:
+            router.store.create_backup()
+
+    def pause_routers(self, indexes: list[int]) -> None:
+        with self._record_faults("pause", indexes) as routers:
+            for router in routers:
+                router.send_signal(signal.SIGSTOP)
+            time.sleep(OUTAGE_SECONDS)
+            for router in routers:
+                router.send_signal(signal.SIGCONT)
+
+    def kill_routers(
+        self,
+        indexes: list[int],
+        disk: str = "kept",
+        databases: tuple[str, ...] = DATABASES,
+    ) -> None:
+        """`disk` is the state of `databases` at the restart: kept, old or empty."""
+        with self._record_faults(f"kill_{disk}", indexes) as routers:
+            self._stop_processes(routers)
+            time.sleep(OUTAGE_SECONDS)
+            for router in routers:
+                if disk != "kept":
+                    router.store.replace_databases(databases, from_backup=disk == "old")
+            self._start_processes(routers)
+
+    def overload_routers(self, indexes: list[int], seconds: float) -> None:
+        """Runs the routers with the lowest bandwidth limit, between two restarts."""
+        with self._record_faults("overload", indexes) as routers:
+            paths = [router.data_directory / "router.toml" for router in routers]
+            originals = {path: path.read_text() for path in paths}
+            for path in paths:
+                update_toml(
+                    path, bandwidth_kbytes_per_second=MIN_BANDWIDTH_KBYTES_PER_SECOND
+                )
+            self._stop_processes(routers)
+            self._start_processes(routers)
+            time.sleep(seconds)
+            for path, text in originals.items():
+                path.write_text(text)
+            self._stop_processes(routers)
+            self._start_processes(routers)
+
+    def cut_off_routers(
+        self, indexes: list[int], seconds: float, kind: str = "partition"
+    ) -> None:
+        """`kind` is partition, or for one direction drop_inbound or drop_outbound."""
+        with self._record_faults(kind, indexes) as routers:
+            inside = {router.udp_port for router in routers}
+            outside = {router.udp_port for router in self.devnet.routers} - inside
+            inbound, outbound = match_ports(outside, inside), match_ports(
+                inside, outside
+            )
+            matches = {
+                "partition": [inbound, outbound],
+                "drop_inbound": [inbound],
+                "drop_outbound": [outbound],
+            }
+            with drop_datagrams("partition", *matches[kind]):
+                time.sleep(seconds)
+
+    @contextmanager
+    def _record_faults(self, kind: str, indexes: list[int]) -> Iterator[list[Router]]:
+        routers = [self.devnet.routers[index] for index in indexes]
+        start_time = time.time()
+        faults = [Fault(index, kind, start_time, math.inf) for index in indexes]
+        self.history.faults.extend(faults)
+        yield routers
+        return_time = time.time()
+        for router, fault in zip(routers, faults):
+            wait_until(router.client.is_healthy, f"router {fault.router} to be healthy")
+            is_restart = kind.startswith("kill") or kind == "overload"
+            fault.end_time = time.time() if is_restart else return_time
         time.sleep(GAP_SECONDS)
+
+    def _stop_processes(self, routers: list[Router]) -> None:
+        for router in routers:
+            router.send_signal(signal.SIGKILL)
+        for router in routers:
+            wait_until(router.has_exited, f"router {router.key} to exit")
+
+    def _start_processes(self, routers: list[Router]) -> None:
+        for router in routers:
+            self.devnet.restart_router(router)

@@ -3,6 +3,8 @@ import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
+GROUP_SIZE = 8
+
 
 @dataclass
 class Operation:
@@ -22,7 +24,7 @@ class Operation:
 
 @dataclass
 class Fault:
-    """The interval from a signal until the router reports healthy again."""
+    """A restart ends once the router is healthy. A group shares its `start_time`."""
 
     router: int
     kind: str
@@ -32,7 +34,7 @@ class Fault:
 
 @dataclass
 class Snapshot:
-    """Stored version by key for each router index; None if it was not read."""
+    """Stored version by routing key for each router index; None if it was not read."""
 
     start_time: float
     end_time: float
@@ -40,12 +42,34 @@ class Snapshot:
 
 
 @dataclass
+class Placement:
+    """One key in one epoch. `ranking` has all floodfills' indexes, closest first."""
+
+    routing_key: str
+    start_time: float
+    end_time: float
+    ranking: list[int]
+
+
+@dataclass
 class History:
-    closest: dict[str, list[int]] = field(default_factory=dict)
+    placements: dict[str, list[Placement]] = field(default_factory=dict)
     publishes: list[Operation] = field(default_factory=list)
     lookups: list[Operation] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
+    router_keys: list[str] = field(default_factory=list)
+    router_lookups: list[Operation] = field(default_factory=list)
+    router_records_expire: bool = False
+
+    def find_placements(
+        self, key: str, start_time: float, end_time: float
+    ) -> list[Placement]:
+        return [
+            placement
+            for placement in self.placements[key]
+            if placement.start_time <= end_time and start_time < placement.end_time
+        ]
 
 
 def write_history(history: History, path: Path) -> None:
@@ -55,9 +79,15 @@ def write_history(history: History, path: Path) -> None:
 def read_history(path: Path) -> History:
     document = json.loads(path.read_text())
     return History(
-        document["closest"],
+        {
+            key: [Placement(**fields) for fields in placements]
+            for key, placements in document["placements"].items()
+        },
         [Operation(**fields) for fields in document["publishes"]],
         [Operation(**fields) for fields in document["lookups"]],
         [Fault(**fields) for fields in document["faults"]],
         [Snapshot(**fields) for fields in document["snapshots"]],
+        document["router_keys"],
+        [Operation(**fields) for fields in document["router_lookups"]],
+        document["router_records_expire"],
     )

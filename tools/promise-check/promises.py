@@ -1,44 +1,31 @@
 """One check per promise. Each yields a verdict for every case that it covers."""
+from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import accumulate, pairwise
 from typing import Iterator
 
-from history import History, Operation, Snapshot
+from history import GROUP_SIZE, History, Operation, Placement, Snapshot
+from preconditions import (
+    MAX_FAULTY_REPLICAS,
+    find_faulty_routers,
+    find_partition,
+    find_replaced_stores,
+    find_unlisted_routers,
+    has_tolerable_faults,
+)
 
 LOOKUP_DEADLINE_SECONDS = 10
 REPLACEMENT_DEADLINE_SECONDS = 60
-RECOVERY_SECONDS = 5  # From the definition of "faulty" in docs/guarantees.md.
-MAX_FAULTY_REPLICAS = 2
+MIN_RECORD_LIFETIME_SECONDS = 90
 SAVE_QUORUM = 3
 CONFIRMED_QUORUM = 6
-DATA_LOSS_KINDS = ("kill_empty", "kill_old")
 
 
 @dataclass
 class Verdict:
     passed: bool
     evidence: tuple[object, ...]
-
-
-def find_faulty_routers(history: History, interval: Operation | Snapshot) -> set[int]:
-    return {
-        fault.router
-        for fault in history.faults
-        if fault.start_time <= interval.end_time
-        and interval.start_time <= fault.end_time + RECOVERY_SECONDS
-    }
-
-
-def find_replaced_stores(
-    history: History, start_time: float, end_time: float
-) -> set[int]:
-    return {
-        fault.router
-        for fault in history.faults
-        if fault.kind in DATA_LOSS_KINDS
-        and fault.start_time <= end_time
-        and start_time <= fault.end_time
-    }
 
 
 def group_by_key(
@@ -63,25 +50,90 @@ def find_live_save(
     return newest if newest and live_at < newest.expiry_time else None
 
 
+def is_lookup_covered(history: History, lookup: Operation) -> bool:
+    placements = history.find_placements(lookup.key, lookup.start_time, lookup.end_time)
+    return has_tolerable_faults(history, lookup, placements)
+
+
+def list_stored_saves(
+    history: History, min_age_seconds: float
+) -> Iterator[tuple[Snapshot, Operation, Placement]]:
+    """Yields each snapshot with each key's newest live save, once per epoch."""
+    for key, saves in group_by_key(history.publishes, "SAVED").items():
+        for snapshot in history.snapshots:
+            saved_before = snapshot.start_time - min_age_seconds
+            if save := find_live_save(saves, saved_before, snapshot.end_time):
+                lifetime = save.start_time, save.expiry_time
+                for placement in history.find_placements(key, *lifetime):
+                    yield snapshot, save, placement
+
+
 def check_saved_is_found(history: History) -> Iterator[Verdict]:
     """Promise 1: a lookup returns the saved version or a newer one within 10 s."""
     saves = group_by_key(history.publishes, "SAVED")
     for lookup in history.lookups:
-        save = find_live_save(saves[lookup.key], lookup.start_time, lookup.end_time)
-        faulty = find_faulty_routers(history, lookup)
-        faulty_count = len(faulty.intersection(history.closest[lookup.key]))
-        if save and lookup.router not in faulty and faulty_count <= MAX_FAULTY_REPLICAS:
+        partition = find_partition(history, lookup)
+        # A reader that is cut off cannot learn of the other side's later saves.
+        cut_off_time = partition.get(lookup.router, lookup.start_time)
+        visible_saves = [
+            save
+            for save in saves[lookup.key]
+            if save.end_time <= cut_off_time or save.router in partition
+        ]
+        save = find_live_save(visible_saves, lookup.start_time, lookup.end_time)
+        if save and is_lookup_covered(history, lookup):
             is_timely = lookup.end_time - lookup.start_time <= LOOKUP_DEADLINE_SECONDS
             yield Verdict(is_timely and lookup.version >= save.version, (lookup, save))
 
 
 def check_answer_is_current(history: History) -> Iterator[Verdict]:
-    """Under any faults, a live key's answer is neither stale nor NOT_FOUND."""
-    saves = group_by_key(history.publishes, "SAVED")
+    """No answer is stale or a false NOT_FOUND; in a partition, no confirmed one."""
+    saves_by_key = group_by_key(history.publishes, "SAVED")
     for lookup in history.lookups:
-        save = find_live_save(saves[lookup.key], lookup.start_time, lookup.end_time)
+        saves = saves_by_key[lookup.key]
+        if find_partition(history, lookup):
+            saves = [save for save in saves if save.confirmed and lookup.confirmed]
+        save = find_live_save(saves, lookup.start_time, lookup.end_time)
         if save and lookup.status in ("FOUND", "NOT_FOUND"):
             yield Verdict(lookup.version >= save.version, (lookup, save))
+
+
+def check_router_is_found(history: History) -> Iterator[Verdict]:
+    """Promise 1 for router records. Their saves are not visible, so NOT_FOUND passes
+    if a fault may have delayed a republish."""
+    for lookup in history.router_lookups:
+        if is_lookup_covered(history, lookup):
+            owner = history.router_keys.index(lookup.key)
+            since = lookup.start_time - MIN_RECORD_LIFETIME_SECONDS
+            faulty = find_faulty_routers(history, since, lookup.end_time)
+            may_have_expired = history.router_records_expire and (
+                owner in faulty or len(faulty) > MAX_FAULTY_REPLICAS
+            )
+            expected = ("FOUND", "NOT_FOUND") if may_have_expired else ("FOUND",)
+            yield Verdict(lookup.status in expected, (lookup,))
+
+
+def check_missing_key_is_absent(history: History) -> Iterator[Verdict]:
+    """R5: the lookup of a key that nobody published returns NOT_FOUND."""
+    published_keys = {publish.key for publish in history.publishes}
+    for lookup in history.lookups:
+        if lookup.key not in published_keys and is_lookup_covered(history, lookup):
+            yield Verdict(lookup.status == "NOT_FOUND", (lookup,))
+
+
+def check_call_is_timely(history: History) -> Iterator[Verdict]:
+    """R6: every call ends within 10 s, under any faults."""
+    for call in history.publishes + history.lookups + history.router_lookups:
+        yield Verdict(
+            call.end_time - call.start_time <= LOOKUP_DEADLINE_SECONDS, (call,)
+        )
+
+
+def check_versions_increase(history: History) -> Iterator[Verdict]:
+    """R1: a later save has a higher version, also after the publisher lost its disk."""
+    for saves in group_by_key(history.publishes, "SAVED").values():
+        for earlier, later in pairwise(saves):
+            yield Verdict(earlier.version < later.version, (earlier, later))
 
 
 def check_record_is_valid(history: History) -> Iterator[Verdict]:
@@ -109,61 +161,56 @@ def check_record_is_valid(history: History) -> Iterator[Verdict]:
 
 def check_reads_are_monotonic(history: History) -> Iterator[Verdict]:
     """Promise 2: no reader gets an older version than it has already received."""
-    for lookups in group_by_key(history.lookups, "FOUND").values():
+    lookups_by_reader_and_key = defaultdict(list)
+    for lookup in history.lookups:
+        if lookup.status == "FOUND":
+            lookups_by_reader_and_key[lookup.router, lookup.key].append(lookup)
+    for lookups in lookups_by_reader_and_key.values():
+        lookups.sort(key=lambda lookup: lookup.end_time)
+        end_times = [lookup.end_time for lookup in lookups]
+        maxima = list(accumulate((each.version for each in lookups), max, initial=0))
         for lookup in lookups:
-            seen_version = max(
-                (
-                    other.version
-                    for other in lookups
-                    if other.router == lookup.router
-                    and other.end_time < lookup.start_time
-                ),
-                default=0,
-            )
+            seen_version = maxima[bisect_left(end_times, lookup.start_time)]
             yield Verdict(lookup.version >= seen_version, (lookup, seen_version))
 
 
 def check_version_is_replaced(history: History) -> Iterator[Verdict]:
     """Promise 3: from 60 s after a save, each reachable closest replica has it."""
-    for key, saves in group_by_key(history.publishes, "SAVED").items():
-        for snapshot in history.snapshots:
-            saved_before = snapshot.start_time - REPLACEMENT_DEADLINE_SECONDS
-            save = find_live_save(saves, saved_before, snapshot.end_time)
-            faulty = find_faulty_routers(history, snapshot)
-            for router in set(history.closest[key]) - faulty:
-                store = snapshot.stores[router]
-                if save and store is not None:
-                    version = store.get(key, 0)
-                    yield Verdict(
-                        version >= save.version,
-                        (snapshot.start_time, router, version, save),
-                    )
+    cases = list_stored_saves(history, REPLACEMENT_DEADLINE_SECONDS)
+    for snapshot, save, placement in cases:
+        exempt = find_faulty_routers(history, snapshot.start_time, snapshot.end_time)
+        exempt |= find_unlisted_routers(history, snapshot.start_time)
+        for router in set(placement.ranking[:GROUP_SIZE]) - exempt:
+            if (store := snapshot.stores[router]) is not None:
+                version = store.get(placement.routing_key, 0)
+                yield Verdict(
+                    version >= save.version,
+                    (snapshot.start_time, router, version, save),
+                )
 
 
 def check_quorum_holds_save(history: History) -> Iterator[Verdict]:
     """Promise 4: a quorum holds each live save. Unread or replaced stores count."""
-    for key, saves in group_by_key(history.publishes, "SAVED").items():
-        for snapshot in history.snapshots:
-            save = find_live_save(saves, snapshot.start_time, snapshot.end_time)
-            if not save:
-                continue
-            replaced = find_replaced_stores(history, save.start_time, snapshot.end_time)
-            holders = [
-                router
-                for router in history.closest[key]
-                if router in replaced
-                or (store := snapshot.stores[router]) is None
-                or store.get(key, 0) >= save.version
-            ]
-            quorum = CONFIRMED_QUORUM if save.confirmed else SAVE_QUORUM
-            yield Verdict(len(holders) >= quorum, (snapshot.start_time, holders, save))
+    for snapshot, save, placement in list_stored_saves(history, 0):
+        replaced = find_replaced_stores(history, save.start_time, snapshot.end_time)
+        unlisted = find_unlisted_routers(history, save.start_time)
+        holders = [
+            router
+            for router in placement.ranking[: GROUP_SIZE + len(unlisted)]
+            if router in replaced
+            or (store := snapshot.stores[router]) is None
+            or store.get(placement.routing_key, 0) >= save.version
+        ]
+        quorum = CONFIRMED_QUORUM if save.confirmed else SAVE_QUORUM
+        yield Verdict(len(holders) >= quorum, (snapshot.start_time, holders, save))
 
 
 def check_store_retains_record(history: History) -> Iterator[Verdict]:
     """Promise 4: a store keeps a saved version, or a newer one, until it expires."""
     expiry_times = {
-        (publish.key, publish.version): publish.expiry_time
+        (placement.routing_key, publish.version): publish.expiry_time
         for publish in history.publishes
+        for placement in history.placements[publish.key]
     }
     previous_reads: dict[int, tuple[float, dict[str, int]]] = {}
     for snapshot in history.snapshots:
@@ -187,6 +234,10 @@ def check_store_retains_record(history: History) -> Iterator[Verdict]:
 CHECKS = (
     check_saved_is_found,
     check_answer_is_current,
+    check_router_is_found,
+    check_missing_key_is_absent,
+    check_call_is_timely,
+    check_versions_increase,
     check_record_is_valid,
     check_reads_are_monotonic,
     check_version_is_replaced,

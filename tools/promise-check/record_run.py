@@ -1,35 +1,44 @@
-"""Runs a devnet under load and faults, and writes OUTPUT_DIRECTORY/history.json."""
+"""Records one schedule in OUTPUT_DIRECTORY/history.json. Started by run.py."""
 import argparse
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from random import Random
 
 from devnet import Devnet
-from faults import run_fault_schedule
+from faults import GAP_SECONDS, FaultInjector
 from history import History, write_history
+from packet_filter import initialize_namespace
+from schedules import SCHEDULES, Schedule
 from workload import Workload
 
-DURATION_SECONDS = 130
+MIN_DURATION_SECONDS = 130
+MAX_DURATION_SECONDS = 1800
 READER_THREAD_COUNT = 16
 # 16 services stop at staggered times, so that no republish masks a lost record.
-PUBLISH_COUNTS = [sys.maxsize] * 8 + list(range(2, 66, 4))
+# The last two never publish.
+PUBLISH_COUNTS = [sys.maxsize] * 8 + list(range(2, 66, 4)) + [0, 0]
 
 
-def record_run(devnet: Devnet, history: History, seed: int, kill_all: bool) -> None:
+def record_run(devnet: Devnet, history: History, seed: int, schedule: Schedule) -> None:
     clients = [router for router in devnet.routers if not router.is_floodfill]
     publishers, readers = clients[:3], [router.client for router in clients[3:]]
-    router_keys = [router.key for router in devnet.routers]
+    history.router_keys = [router.key for router in devnet.routers]
     workload = Workload(history)
-    with ThreadPoolExecutor(len(PUBLISH_COUNTS) + READER_THREAD_COUNT + 1) as pool:
+    with ThreadPoolExecutor(len(PUBLISH_COUNTS) + READER_THREAD_COUNT + 2) as pool:
         services = list(pool.map(devnet.create_service, range(len(PUBLISH_COUNTS))))
-        for service in services:
-            history.closest[service.key] = [
-                router_keys.index(key) for key in readers[0].get_closest_keys(service)
-            ]
-        deadline = time.monotonic() + DURATION_SECONDS
+        key_space, now = devnet.read_key_space(), time.time()
+        for key in history.router_keys + [service.key for service in services]:
+            history.placements[key] = key_space.list_placements(
+                key, now, now + MAX_DURATION_SECONDS
+            )
+        deadline = time.monotonic() + MIN_DURATION_SECONDS
         try:
-            futures = [pool.submit(workload.take_snapshots, devnet.routers)]
+            futures = [
+                pool.submit(workload.take_snapshots, devnet.routers),
+                pool.submit(workload.run_router_reader, readers, seed),
+            ]
             for index, service in enumerate(services):
                 publisher = publishers[index % len(publishers)]
                 futures.append(
@@ -47,10 +56,16 @@ def record_run(devnet: Devnet, history: History, seed: int, kill_all: bool) -> N
                         workload.run_reader, reader, services, f"{seed}-{index}"
                     )
                 )
-            closest = history.closest[services[0].key]
-            run_fault_schedule(
-                devnet, history, closest, readers[0].router, seed, kill_all
+            injector = FaultInjector(
+                devnet,
+                history,
+                services[0],
+                [router.client.router for router in publishers],
+                [client.router for client in readers],
             )
+            time.sleep(GAP_SECONDS)
+            injector.create_backups()
+            schedule.inject_faults(injector, Random(seed))
             time.sleep(max(0, deadline - time.monotonic()))
         finally:
             workload.stop.set()
@@ -61,19 +76,19 @@ def record_run(devnet: Devnet, history: History, seed: int, kill_all: bool) -> N
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="must not exist")
-    parser.add_argument(
-        "--seed", type=int, default=1, help="for fault targets and lookup order"
-    )
-    parser.add_argument(
-        "--kill-all", action="store_true", help="also kill all 8 closest together"
-    )
+    parser.add_argument("jar", type=Path)
+    parser.add_argument("schedule", choices=SCHEDULES)
+    parser.add_argument("seed", type=int)
     arguments = parser.parse_args()
+    initialize_namespace()
+    schedule = SCHEDULES[arguments.schedule]
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True)
-    devnet, history = Devnet(output_directory), History()
+    devnet = Devnet(output_directory, arguments.jar, schedule.rotates_keys)
+    history = History(router_records_expire=schedule.rotates_keys)
     try:
         devnet.start_routers()
-        record_run(devnet, history, arguments.seed, arguments.kill_all)
+        record_run(devnet, history, arguments.seed, schedule)
     finally:
         write_history(history, output_directory / "history.json")
         devnet.stop_routers()

@@ -1,5 +1,4 @@
-"""Reads, backs up and replaces a floodfill's records.db."""
-import hashlib
+"""Reads, backs up and replaces a router's databases."""
 import sqlite3
 import threading
 from contextlib import closing
@@ -7,47 +6,48 @@ from pathlib import Path
 
 # Byte offsets of the record format in docs/protocol/.
 TYPE_OFFSET = 9
-TYPE_AND_PUBLIC_KEY = slice(9, 42)
 VERSION = slice(42, 50)
 SERVICE_TYPE = 2
+RECORD_DATABASE = "records.db"
+DATABASES = (RECORD_DATABASE, "state.db")
 
 
 class RecordStore:
     def __init__(self, data_directory: Path) -> None:
-        self._path = data_directory / "records.db"
-        self._backup_path = data_directory / "records.backup"
+        self._directory = data_directory
         self._lock = threading.Lock()
 
-    def _open_read_only(self) -> sqlite3.Connection:
-        return sqlite3.connect(f"{self._path.as_uri()}?mode=ro", uri=True, timeout=0.2)
+    def _open_read_only(self, name: str) -> sqlite3.Connection:
+        uri = (self._directory / name).as_uri()
+        return sqlite3.connect(f"{uri}?mode=ro", uri=True, timeout=0.2)
 
     def read_versions(self) -> dict[str, int] | None:
-        """Returns the newest version by service key, or None if locked or absent."""
+        """Returns services' versions by routing key, or None if locked or absent."""
         try:
-            with self._lock, closing(self._open_read_only()) as database:
+            with self._lock, closing(self._open_read_only(RECORD_DATABASE)) as database:
                 rows = database.execute(
-                    "SELECT value FROM entries WHERE table_name = 'RECORDS'"
+                    "SELECT key, value FROM entries WHERE table_name = 'RECORDS'"
                 ).fetchall()
         except sqlite3.OperationalError:
             return None
-        versions: dict[str, int] = {}
-        for (record,) in rows:
-            if record[TYPE_OFFSET] == SERVICE_TYPE:
-                key = hashlib.sha256(record[TYPE_AND_PUBLIC_KEY]).hexdigest()
-                version = int.from_bytes(record[VERSION], "big")
-                versions[key] = max(version, versions.get(key, 0))
-        return versions
+        return {
+            routing_key.hex(): int.from_bytes(record[VERSION], "big")
+            for routing_key, record in rows
+            if record[TYPE_OFFSET] == SERVICE_TYPE
+        }
 
     def create_backup(self) -> None:
-        with self._lock, closing(self._open_read_only()) as database:
-            with closing(sqlite3.connect(self._backup_path)) as backup:
-                database.backup(backup)
+        for name in DATABASES:
+            backup_path = self._directory / f"{name}.backup"
+            with self._lock, closing(self._open_read_only(name)) as database:
+                with closing(sqlite3.connect(backup_path)) as backup:
+                    database.backup(backup)
 
-    def delete_database(self) -> None:
+    def replace_databases(self, names: tuple[str, ...], from_backup: bool) -> None:
         with self._lock:
-            for suffix in ("", "-wal", "-shm"):
-                Path(f"{self._path}{suffix}").unlink(missing_ok=True)
-
-    def restore_backup(self) -> None:
-        self.delete_database()
-        self._backup_path.rename(self._path)
+            for name in names:
+                path = self._directory / name
+                for suffix in ("", "-wal", "-shm"):
+                    Path(f"{path}{suffix}").unlink(missing_ok=True)
+                if from_backup:
+                    Path(f"{path}.backup").rename(path)

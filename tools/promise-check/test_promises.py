@@ -3,7 +3,7 @@ import unittest
 from dataclasses import replace
 
 import promises
-from history import Fault, History, Operation, Snapshot
+from history import Fault, History, Operation, Placement, Snapshot
 
 
 def create_snapshot(start_time: float, holder_count: int) -> Snapshot:
@@ -18,7 +18,10 @@ class PromisesTest(unittest.TestCase):
     def setUp(self) -> None:
         self.lookup = Operation(9, "key", 10, 11, "FOUND", 2, 92, "second")
         self.history = History(
-            closest={"key": list(range(8))},
+            placements={
+                key: [Placement(key, 0, 100, list(range(8)))]
+                for key in ("key", "other")
+            },
             publishes=[
                 Operation(8, "key", 0, 1, "SAVED", 1, 90, "first"),
                 Operation(8, "key", 2, 3, "SAVED", 2, 92, "second"),
@@ -40,7 +43,9 @@ class PromisesTest(unittest.TestCase):
 
     def test_late_lookup_fails(self) -> None:
         self.lookup.end_time = 20.1
-        self.assert_failed_checks(promises.check_saved_is_found)
+        self.assert_failed_checks(
+            promises.check_saved_is_found, promises.check_call_is_timely
+        )
 
     def test_stale_lookup_fails(self) -> None:
         self.history.lookups = [
@@ -86,3 +91,49 @@ class PromisesTest(unittest.TestCase):
         self.assert_failed_checks(promises.check_store_retains_record)
         self.history.faults[0].kind = "kill_old"
         self.assert_failed_checks()
+
+    def test_record_missing_after_rotation_fails(self) -> None:
+        self.history.placements["key"][0].end_time = 80
+        self.history.placements["key"].append(
+            Placement("next", 80, 200, list(range(8)))
+        )
+        self.assert_failed_checks(
+            promises.check_version_is_replaced, promises.check_quorum_holds_save
+        )
+
+    def test_cut_off_reader_must_succeed_with_six_replicas(self) -> None:
+        self.history.lookups = [Operation(9, "key", 10, 11, "UNAVAILABLE")]
+        self.history.faults = [
+            Fault(index, "partition", 9, 12) for index in (9, *range(6))
+        ]
+        self.assert_failed_checks(promises.check_saved_is_found)
+        self.history.faults.pop()
+        self.assert_failed_checks()
+
+    def test_stale_answer_of_cut_off_reader_fails_if_confirmed(self) -> None:
+        self.history.publishes[1].confirmed = True
+        self.history.lookups = [Operation(9, "key", 10, 11, "NOT_FOUND")]
+        self.history.faults = [Fault(9, "partition", 1.5, 12)]
+        self.assert_failed_checks()
+        self.history.lookups[0].confirmed = True
+        self.assert_failed_checks(promises.check_answer_is_current)
+
+    def test_readmitted_replica_must_hold_record(self) -> None:
+        self.history.snapshots = [create_snapshot(70, 7)]
+        self.history.faults = [Fault(7, "partition", -100, -24)]
+        self.assert_failed_checks()
+        self.history.faults[0].end_time = -26
+        self.assert_failed_checks(promises.check_version_is_replaced)
+
+    def test_missing_router_record_fails(self) -> None:
+        self.history.router_keys = ["other"]
+        self.history.router_lookups = [Operation(9, "other", 10, 11, "NOT_FOUND")]
+        self.assert_failed_checks(promises.check_router_is_found)
+
+    def test_unanswered_missing_key_fails(self) -> None:
+        self.history.lookups.append(Operation(9, "other", 10, 11, "BUSY"))
+        self.assert_failed_checks(promises.check_missing_key_is_absent)
+
+    def test_decreasing_saved_version_fails(self) -> None:
+        self.history.publishes.append(Operation(8, "key", 4, 5, "SAVED", 1, 94, "last"))
+        self.assert_failed_checks(promises.check_versions_increase)

@@ -37,6 +37,13 @@ class Workload:
             (service,) = generator.choices(services, zipf_weights)
             self.history.lookups.append(client.look_up_record(service))
 
+    def run_router_reader(self, clients: list[ApiClient], seed: int) -> None:
+        generator = random.Random(seed)
+        while not self.stop.wait(LOOKUP_INTERVAL_SECONDS):
+            client = generator.choice(clients)
+            router_key = generator.choice(self.history.router_keys)
+            self.history.router_lookups.append(client.look_up_router(router_key))
+
     def take_snapshots(self, routers: list[Router]) -> None:
         while not self.stop.wait(SNAPSHOT_INTERVAL_SECONDS):
             start_time = time.time()
