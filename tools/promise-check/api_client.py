@@ -57,9 +57,6 @@ class ApiClient:
         except (OSError, HTTPException) as error:
             return 0, {"status": "TRANSPORT_ERROR", "message": repr(error)}
 
-    def is_healthy(self) -> bool:
-        return self.send_request("/health")[0] == 200
-
     def publish_record(self, service: Service, record: dict[str, Any]) -> Operation:
         return self._run_operation(
             service.key, "/v1/records", {"key": service.private_key, **record}

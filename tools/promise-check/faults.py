@@ -2,6 +2,7 @@
 import math
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Iterator
@@ -102,12 +103,22 @@ class FaultInjector:
         faults = [Fault(index, kind, start_time, math.inf) for index in indexes]
         self.history.faults.extend(faults)
         yield routers
-        return_time = time.time()
-        for router, fault in zip(routers, faults):
-            wait_until(router.client.is_healthy, f"router {fault.router} to be healthy")
-            is_restart = kind.startswith("kill") or kind == "overload"
-            fault.end_time = time.time() if is_restart else return_time
+        with ThreadPoolExecutor(len(faults)) as pool:
+            list(pool.map(self._wait_for_recovery, faults))
         time.sleep(GAP_SECONDS)
+
+    def _wait_for_recovery(self, fault: Fault) -> None:
+        client = self.devnet.routers[fault.router].client
+
+        def poll_health() -> bool:
+            status, reply = client.send_request("/health")
+            if status != 0:
+                fault.end_time = min(fault.end_time, time.time())
+                fault.recovery_seconds = time.time() - fault.end_time
+                fault.problems = reply.get("problems") or fault.problems
+            return status == 200
+
+        wait_until(poll_health, f"router {fault.router} to be healthy")
 
     def _stop_processes(self, routers: list[Router]) -> None:
         for router in routers:

@@ -24,12 +24,18 @@ class Operation:
 
 @dataclass
 class Fault:
-    """A restart ends once the router is healthy. A group shares its `start_time`."""
+    """Ends when it is undone and the router's API replies.
+
+    A group of routers shares its `start_time`. `problems` are the last that /health
+    reported in the `recovery_seconds` after the end.
+    """
 
     router: int
     kind: str
     start_time: float
     end_time: float
+    recovery_seconds: float = 0
+    problems: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -24,6 +24,14 @@ def find_faulty_routers(
     return {fault.router for fault in find_faults(history, start_time, end_time)}
 
 
+def find_unhealthy_routers(history: History, time: float) -> set[int]:
+    return {
+        fault.router
+        for fault in history.faults
+        if 0 <= time - fault.end_time < fault.recovery_seconds
+    }
+
+
 def find_partition(history: History, operation: Operation) -> dict[int, float]:
     """Returns the start time by router for the partitions that overlap `operation`."""
     return {

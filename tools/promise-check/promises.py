@@ -11,6 +11,7 @@ from preconditions import (
     find_faulty_routers,
     find_partition,
     find_replaced_stores,
+    find_unhealthy_routers,
     find_unlisted_routers,
     has_tolerable_faults,
 )
@@ -129,6 +130,12 @@ def check_call_is_timely(history: History) -> Iterator[Verdict]:
         )
 
 
+def check_router_recovers(history: History) -> Iterator[Verdict]:
+    """R7: a router that returns has caught up within promise 3's 60 s."""
+    for fault in history.faults:
+        yield Verdict(fault.recovery_seconds <= REPLACEMENT_DEADLINE_SECONDS, (fault,))
+
+
 def check_versions_increase(history: History) -> Iterator[Verdict]:
     """R1: a later save has a higher version, also after the publisher lost its disk."""
     for saves in group_by_key(history.publishes, "SAVED").values():
@@ -179,6 +186,7 @@ def check_version_is_replaced(history: History) -> Iterator[Verdict]:
     cases = list_stored_saves(history, REPLACEMENT_DEADLINE_SECONDS)
     for snapshot, save, placement in cases:
         exempt = find_faulty_routers(history, snapshot.start_time, snapshot.end_time)
+        exempt |= find_unhealthy_routers(history, snapshot.start_time)
         exempt |= find_unlisted_routers(history, snapshot.start_time)
         for router in set(placement.ranking[:GROUP_SIZE]) - exempt:
             if (store := snapshot.stores[router]) is not None:
@@ -237,6 +245,7 @@ CHECKS = (
     check_router_is_found,
     check_missing_key_is_absent,
     check_call_is_timely,
+    check_router_recovers,
     check_versions_increase,
     check_record_is_valid,
     check_reads_are_monotonic,

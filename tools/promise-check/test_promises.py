@@ -137,3 +137,7 @@ class PromisesTest(unittest.TestCase):
     def test_decreasing_saved_version_fails(self) -> None:
         self.history.publishes.append(Operation(8, "key", 4, 5, "SAVED", 1, 94, "last"))
         self.assert_failed_checks(promises.check_versions_increase)
+
+    def test_slow_recovery_fails(self) -> None:
+        self.history.faults = [Fault(0, "kill_kept", 4, 5, recovery_seconds=61)]
+        self.assert_failed_checks(promises.check_router_recovers)
