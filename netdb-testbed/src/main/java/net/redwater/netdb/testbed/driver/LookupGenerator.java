@@ -38,18 +38,35 @@ final class LookupGenerator {
                 Math.max(timeline.getWarmupStartMicros(), machine.getHost().getTimeMicros()));
     }
 
+    /** Starts the lookups that are overdue, since a timer for each would make a lagging host fall further behind. */
     void scheduleNextLookup() {
+        long nowMillis = timeline.toScenarioMillis(machine.getHost().getTimeMicros());
+        while (true) {
+            long millis = drawStartMillis();
+            if (millis >= plan.getScenario().durationMillis()) {
+                return;
+            }
+            if (millis >= nowMillis) {
+                machine.getHost().scheduleAt(timeline.toMicros(millis), () -> {
+                    handleArrival(millis);
+                    scheduleNextLookup();
+                });
+                return;
+            }
+            handleArrival(millis);
+        }
+    }
+
+    /** Timers have a resolution of 1 ms. A finer start time would add the rounding error to every latency. */
+    private long drawStartMillis() {
         nextLookupMillis =
                 plan.getWorkload().getLookupRate().advance(nextLookupMillis, -StrictMath.log1p(-random.nextDouble()));
-        // Timers have a resolution of 1 ms. A finer start time would add the rounding error to every latency.
-        long millis = (long) Math.floor(nextLookupMillis);
-        if (millis < plan.getScenario().durationMillis()) {
-            machine.getHost().scheduleAt(timeline.toMicros(millis), () -> {
-                if (random.nextDouble() < getRampLevel(millis)) {
-                    startLookup(drawKey(millis), millis);
-                }
-                scheduleNextLookup();
-            });
+        return (long) Math.floor(nextLookupMillis);
+    }
+
+    private void handleArrival(long millis) {
+        if (random.nextDouble() < getRampLevel(millis)) {
+            startLookup(drawKey(millis), millis);
         }
     }
 
