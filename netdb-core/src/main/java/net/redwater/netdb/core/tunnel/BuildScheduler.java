@@ -19,14 +19,6 @@ final class BuildScheduler {
 
     private static final int MAX_BUILDS = 32;
 
-    private static final int FAILURES_BEFORE_FALLBACK = 2;
-
-    /** R6 needs the reports of two last relays. */
-    private static final int MIN_LAST_RELAY_COUNT = 2;
-
-    /** One more than is needed, so that a slow build costs no further round. */
-    private static final int FALLBACK_PATH_COUNT = MIN_LAST_RELAY_COUNT + 1;
-
     private final OriginContext context;
     private final TunnelBuild.Listener listener;
     private final List<TunnelBuild> builds = new ArrayList<>();
@@ -67,14 +59,9 @@ final class BuildScheduler {
         }
     }
 
-    /** Starts builds through floodfills if {@code workingPaths} are too few and several tunnels or builds have failed. */
+    /** Starts builds through floodfills if {@link FloodfillFallback#isNeeded} says so. */
     void startFallbackBuilds(List<TunnelPath> workingPaths, long suspectTunnelCount) {
-        if (suspectTunnelCount + consecutiveLateCount < FAILURES_BEFORE_FALLBACK
-                || workingPaths.stream()
-                                .map(TunnelPath::getLastRelay)
-                                .distinct()
-                                .count()
-                        >= MIN_LAST_RELAY_COUNT
+        if (!context.fallback().isNeeded(workingPaths, suspectTunnelCount + consecutiveLateCount)
                 || context.getNowMillis() - lastFallbackMillis < RETRY_INTERVAL_MILLIS
                 || context.environment().scheduler().isOverloaded()) {
             return;
@@ -83,7 +70,9 @@ final class BuildScheduler {
         builds.stream()
                 .filter(build -> build.getPath().fallback() && !build.isLate())
                 .forEach(build -> paths.add(build.getPath()));
-        for (int count = paths.size(); count < Math.max(FALLBACK_PATH_COUNT, workingPaths.size() + 1); count++) {
+        for (int count = paths.size();
+                count < Math.max(FloodfillFallback.PATH_COUNT, workingPaths.size() + 1);
+                count++) {
             TunnelPath path = context.fallback().selectPath(paths);
             if (path == null) {
                 return;

@@ -25,7 +25,7 @@ final class FirstHopSet {
     static final int STICKY_COUNT = 2;
     static final int MAX_HOP_COUNT = 6;
 
-    /** Long enough for membership to notice an isolation, which stops the eviction of standbys. */
+    /** Bounds how fast standbys are drawn until membership notices an isolation, which stops their eviction. */
     private static final long MIN_STANDBY_DOWNTIME_MILLIS = 5_000;
 
     private static final long MAX_ACKNOWLEDGMENT_AGE_MILLIS = 2_500;
@@ -35,7 +35,6 @@ final class FirstHopSet {
     private final Environment environment;
     private final RelaySelector selector;
     private final MembershipView membership;
-    private final Runnable connectivityCheck;
     private final Counter replacementCounter;
 
     /** In order of preference: the sticky hops, then the standbys. */
@@ -44,12 +43,10 @@ final class FirstHopSet {
     private List<FirstHop> persistedHops = List.of();
     private long lastConnectivityMillis = FirstHop.NEVER;
 
-    FirstHopSet(
-            Environment environment, RelaySelector selector, MembershipView membership, Runnable connectivityCheck) {
+    FirstHopSet(Environment environment, RelaySelector selector, MembershipView membership) {
         this.environment = environment;
         this.selector = selector;
         this.membership = membership;
-        this.connectivityCheck = connectivityCheck;
         replacementCounter = environment
                 .metrics()
                 .getCounter("tunnel_first_hops_replaced", "Sticky first hops replaced after confirmed failures.");
@@ -109,13 +106,14 @@ final class FirstHopSet {
         }
     }
 
+    long getLastConnectivityMillis() {
+        return lastConnectivityMillis;
+    }
+
     void recordFailure(FirstHop hop, FirstHop.Failure failure) {
         long nowMillis = getNowMillis();
         boolean isolated = membership.isIsolated();
         hop.recordFailure(failure, isolated ? FirstHop.NEVER : lastConnectivityMillis, nowMillis);
-        if (countWorkingStickyHops() == 0) {
-            connectivityCheck.run();
-        }
         if (!isolated
                 && hop.isReplaceable(nowMillis)
                 && getStickyHops().contains(hop)
@@ -131,10 +129,10 @@ final class FirstHopSet {
         return hops.stream().filter(hop -> !hop.isDown()).limit(STICKY_COUNT).toList();
     }
 
-    /** Returns the active hops that have just acknowledged a build, and so are on this router's side of a partition. */
+    /** Returns the hops that have just acknowledged a build, and so are on this router's side of a partition. */
     List<FirstHop> getReachableHops() {
         long sinceMillis = getNowMillis() - MAX_ACKNOWLEDGMENT_AGE_MILLIS;
-        return getActiveHops().stream()
+        return hops.stream()
                 .filter(hop -> hop.hasAcknowledgedSince(sinceMillis))
                 .toList();
     }

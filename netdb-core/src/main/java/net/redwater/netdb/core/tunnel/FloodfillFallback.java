@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,27 @@ import org.jspecify.annotations.Nullable;
  * random paths, and a small side may have no sampled relay, but every side that can serve a lookup has floodfills.
  */
 final class FloodfillFallback {
+    /** R6 needs the reports of two last relays. */
+    private static final int MIN_LAST_RELAY_COUNT = 2;
+
+    /** One more than is needed, so that a slow build costs no further round. */
+    static final int PATH_COUNT = MIN_LAST_RELAY_COUNT + 1;
+
+    private static final int MIN_FAILURE_COUNT = 2;
+
+    /** In this time plain first hops acknowledge the ordinary builds, and most of those complete. */
+    private static final long START_DELAY_MILLIS = 1_000;
+
+    /** A hop may be down only because later relays failed, so the first two rounds of builds prefer it to a floodfill. */
+    private static final long DOWN_HOP_TRIAL_MILLIS = START_DELAY_MILLIS + 2 * BuildScheduler.RETRY_INTERVAL_MILLIS;
+
+    /** After this time without a request for a path, the start delay applies again. */
+    private static final long IDLE_TIMEOUT_MILLIS = 10_000;
+
     /** A first hop is never a target (R11), so reaching every replica takes two. */
     private static final int FLOODFILL_HOP_COUNT = 2;
 
+    private final Clock clock;
     private final RelaySelector selector;
     private final FirstHopSet firstHops;
     private final FloodfillSurvey survey;
@@ -22,27 +41,48 @@ final class FloodfillFallback {
     /** Kept for later outages, so that few floodfills ever become first hops. They never become sticky. */
     private final List<FirstHop> floodfillHops = new ArrayList<>();
 
-    FloodfillFallback(RelaySelector selector, FirstHopSet firstHops, FloodfillSurvey survey) {
+    private long firstRequestMillis;
+    private long lastRequestMillis = FirstHop.NEVER;
+
+    FloodfillFallback(Clock clock, RelaySelector selector, FirstHopSet firstHops, FloodfillSurvey survey) {
+        this.clock = clock;
         this.selector = selector;
         this.firstHops = firstHops;
         this.survey = survey;
     }
 
-    /** Returns a path whose ends differ from those of {@code paths} if they can, or null until floodfills respond. */
+    /** Returns whether a pool needs more than {@code workingPaths}, after {@code failureCount} suspect tunnels and late builds. */
+    boolean isNeeded(List<TunnelPath> workingPaths, long failureCount) {
+        // A router that starts while most floodfills are unreachable gets no sample, so none of its builds can fail.
+        boolean failing = failureCount >= MIN_FAILURE_COUNT || (!selector.hasEnoughRelays() && survey.hasFoundOutage());
+        long lastRelayCount =
+                workingPaths.stream().map(TunnelPath::getLastRelay).distinct().count();
+        return (failing && lastRelayCount < MIN_LAST_RELAY_COUNT) || selector.shareFloodfillFirstHop(workingPaths);
+    }
+
+    /** Returns a path whose ends differ from those of {@code paths} if they can, or null if there is none yet. */
     @Nullable
     TunnelPath selectPath(List<TunnelPath> paths) {
-        survey.refreshIfDue();
-        List<Contact> responders = survey.getResponders();
-        if (responders.isEmpty()) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (nowMillis - lastRequestMillis > IDLE_TIMEOUT_MILLIS) {
+            firstRequestMillis = nowMillis;
+        }
+        lastRequestMillis = nowMillis;
+        // Without an outage, floodfills are no better than relays that are merely slow, and have more to do.
+        long waitStartMillis = survey.hasFoundOutage()
+                ? firstRequestMillis
+                : Math.max(firstRequestMillis, firstHops.getLastConnectivityMillis());
+        if (nowMillis - waitStartMillis < START_DELAY_MILLIS || survey.isSurveying()) {
             return null;
         }
-        List<FirstHop> usedHops = paths.stream().map(TunnelPath::firstHop).toList();
+        List<Contact> lastRelays = survey.getCandidates();
+        List<Contact> responders = survey.hasFoundOutage() ? survey.getResponders() : lastRelays;
+        List<Contact> usedHops = paths.stream().map(TunnelPath::getFirstRelay).toList();
         List<Contact> usedLastRelays =
                 paths.stream().map(TunnelPath::getLastRelay).toList();
         return selectHops(responders).stream()
-                .min(Comparator.comparingInt(hop -> Collections.frequency(usedHops, hop)))
-                .map(hop ->
-                        selector.selectFallbackPath(hop, responders, survey.getLastRelayCandidates(), usedLastRelays))
+                .min(Comparator.comparingInt(hop -> Collections.frequency(usedHops, hop.getContact())))
+                .map(hop -> selector.selectFallbackPath(hop, responders, lastRelays, usedLastRelays))
                 .orElse(null);
     }
 
@@ -50,7 +90,12 @@ final class FloodfillFallback {
         List<FirstHop> plainHops = firstHops.getReachableHops().stream()
                 .filter(hop -> selector.isPlainRelay(hop.getContact()))
                 .toList();
-        if (!plainHops.isEmpty()) {
+        List<FirstHop> workingHops =
+                plainHops.stream().filter(hop -> !hop.isDown()).toList();
+        if (!workingHops.isEmpty()) {
+            return workingHops;
+        }
+        if (!plainHops.isEmpty() && lastRequestMillis - firstRequestMillis < DOWN_HOP_TRIAL_MILLIS) {
             return plainHops;
         }
         floodfillHops.removeIf(hop -> hop.isDown() || !responders.contains(hop.getContact()));

@@ -1,89 +1,192 @@
 package net.redwater.netdb.core.tunnel;
 
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
-import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
 import net.redwater.netdb.core.wire.RequestType;
 
-/** Finds floodfills that this router can reach, with direct pings. No lookup influences the targets (R12). */
+/**
+ * Tracks which floodfills this router can reach. It pings one at a fixed interval, and surveys many if the result is not
+ * the expected one.
+ *
+ * <p>Pools only read its state. If a failed tunnel caused a ping, the floodfill could attribute the build or query that
+ * follows to the ping's source (R11).
+ */
 final class FloodfillSurvey {
-    static final long MIN_INTERVAL_MILLIS = 4_000;
+    private static final int MIN_TIMEOUT_MILLIS = 500;
+    private static final int MAX_TIMEOUT_MILLIS = 1_000;
 
-    private static final long MAX_AGE_MILLIS = 10_000;
-    private static final int TIMEOUT_MILLIS = 1_000;
+    /**
+     * Only in a small table is a small side of a partition likely to hold 6 replicas of a key. Larger sides get tunnels
+     * from random paths too, so large tables need no fast detection.
+     */
+    private static final long INTERVAL_MILLIS_PER_FLOODFILL = 25;
+
+    private static final long MAX_INTERVAL_MILLIS = 10_000;
+
+    /** Overloaded floodfills are silent too, so surveys have a budget. */
+    private static final int MAX_SURVEY_BURST = 3;
+
+    private static final int PINGS_PER_SURVEY = 16;
 
     private final Environment environment;
     private final RecordKey ownKey;
     private final MembershipView membership;
     private final Channel channel;
-    private List<Contact> responders = List.of();
-    private Set<Contact> surveyed = Set.of();
-    private long lastStartMillis = FirstHop.NEVER;
-    private long expiryMillis = FirstHop.NEVER;
+    private final Runnable outageListener;
 
-    FloodfillSurvey(Environment environment, RecordKey ownKey, MembershipView membership, Channel channel) {
+    /** Its time is {@link #pingCount}. */
+    private final LeakyBucket recentSurveys = new LeakyBucket(1.0 / PINGS_PER_SURVEY, 0);
+
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator(MAX_TIMEOUT_MILLIS);
+    private List<Contact> surveyed = List.of();
+    private Set<Contact> silent = Set.of();
+    private long pingCount;
+    private boolean pingScheduled;
+    private boolean surveying;
+
+    /** {@code outageListener} runs after each survey that {@link #hasFoundOutage finds an outage}. */
+    FloodfillSurvey(
+            Environment environment,
+            RecordKey ownKey,
+            MembershipView membership,
+            Channel channel,
+            Runnable outageListener) {
         this.environment = environment;
         this.ownKey = ownKey;
         this.membership = membership;
         this.channel = channel;
+        this.outageListener = outageListener;
     }
 
-    /** Returns the floodfills that answered the last survey, or none if it has expired. */
+    void start() {
+        membership.addListener(this::scheduleFirstPing);
+        scheduleFirstPing();
+    }
+
+    /** Returns whether more than a quarter of the floodfills in the last survey were silent. */
+    boolean hasFoundOutage() {
+        return 4 * silent.size() > surveyed.size();
+    }
+
+    boolean isSurveying() {
+        return surveying;
+    }
+
+    /** Returns the floodfills that answered the last survey. */
     List<Contact> getResponders() {
-        return environment.clock().getMonotonicMillis() < expiryMillis ? responders : List.of();
+        return surveyed.stream()
+                .filter(floodfill -> !silent.contains(floodfill))
+                .toList();
     }
 
     /**
-     * Returns every other floodfill that the last survey did not find silent. If last relays were drawn from the responders
-     * alone, each could take the source of a recent ping for the tunnel's origin (R11).
+     * Returns every other floodfill that the last survey did not find silent. Last relays are drawn from these, because
+     * a responder could narrow the origin down to the routers that have pinged it (R11).
      */
-    List<Contact> getLastRelayCandidates() {
-        Stream<Contact> others = membership.getTable().getFloodfills().stream()
+    List<Contact> getCandidates() {
+        return membership.getTable().getFloodfills().stream()
                 .map(Floodfill::contact)
-                .filter(contact ->
-                        !surveyed.contains(contact) && !contact.routerKey().equals(ownKey));
-        return Stream.concat(responders.stream(), others).toList();
+                .filter(floodfill -> isPeer(floodfill) && !silent.contains(floodfill))
+                .toList();
     }
 
-    void refreshIfDue() {
-        long nowMillis = environment.clock().getMonotonicMillis();
-        if (nowMillis - lastStartMillis < MIN_INTERVAL_MILLIS) {
+    private void scheduleFirstPing() {
+        if (!pingScheduled && membership.getTable().size() > 0) {
+            pingScheduled = true;
+            environment.scheduler().schedule(environment.random().nextLong(getIntervalMillis()), this::handleTimer);
+        }
+    }
+
+    private void handleTimer() {
+        environment.scheduler().schedule(getIntervalMillis(), this::handleTimer);
+        if (!membership.isReadable() || environment.scheduler().isOverloaded()) {
             return;
         }
-        lastStartMillis = nowMillis;
-        byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
-        Set<Contact> selection = selectFloodfills();
-        List<Request.Target> targets = selection.stream()
-                .map(floodfill -> new Request.Target(floodfill, payload, false))
-                .toList();
-        channel.send(new Request(targets, List.of(), 0, null, false, TIMEOUT_MILLIS), response -> {
-            responders =
-                    response.replies().stream().map(Response.Reply::floodfill).toList();
-            surveyed = selection;
-            expiryMillis = nowMillis + MAX_AGE_MILLIS;
+        pingCount++;
+        // During an outage only the surveyed floodfills have an expected result.
+        List<Contact> targets = hasFoundOutage()
+                ? RandomSelection.selectElements(environment.random(), surveyed, 1)
+                : selectFloodfills(1);
+        long startMillis = environment.clock().getMonotonicMillis();
+        sendPings(targets, silentTargets -> {
+            if (silentTargets.isEmpty()) {
+                roundTrip.addSample(environment.clock().getMonotonicMillis() - startMillis);
+            }
+            if (targets.stream().anyMatch(target -> silentTargets.contains(target) != silent.contains(target))) {
+                startSurvey();
+            }
         });
     }
 
-    /** Keeps the current responders, so that successive surveys accumulate the floodfills of a small side. */
-    private Set<Contact> selectFloodfills() {
-        Set<Contact> selection = new LinkedHashSet<>(getResponders());
-        RandomSelection.selectElements(
+    private void startSurvey() {
+        if (surveying || !recentSurveys.addWithinCapacity(1, MAX_SURVEY_BURST, pingCount)) {
+            return;
+        }
+        surveying = true;
+        List<Contact> targets = selectFloodfills(Request.MAX_TARGETS);
+        sendPings(targets, silentTargets -> {
+            surveying = false;
+            surveyed = targets;
+            silent = silentTargets;
+            if (hasFoundOutage()) {
+                outageListener.run();
+            }
+        });
+    }
+
+    /** Passes those of {@code floodfills} that do not answer to {@code callback}. */
+    private void sendPings(List<Contact> floodfills, Consumer<Set<Contact>> callback) {
+        if (floodfills.isEmpty()) {
+            callback.accept(Set.of());
+            return;
+        }
+        byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
+        List<Request.Target> targets = floodfills.stream()
+                .map(floodfill -> new Request.Target(floodfill, payload, false))
+                .toList();
+        channel.send(new Request(targets, List.of(), 0, null, false, getTimeoutMillis()), response -> {
+            Set<Contact> silentTargets = new HashSet<>(floodfills);
+            response.replies().forEach(reply -> silentTargets.remove(reply.floodfill()));
+            callback.accept(silentTargets);
+        });
+    }
+
+    private List<Contact> selectFloodfills(int maxCount) {
+        return RandomSelection.selectElements(
                         environment.random(),
                         membership.getTable().getFloodfills(),
-                        Request.MAX_TARGETS - selection.size(),
-                        floodfill -> !selection.contains(floodfill.contact())
-                                && !floodfill.contact().routerKey().equals(ownKey))
-                .forEach(floodfill -> selection.add(floodfill.contact()));
-        return selection;
+                        maxCount,
+                        floodfill -> isPeer(floodfill.contact()))
+                .stream()
+                .map(Floodfill::contact)
+                .toList();
+    }
+
+    private boolean isPeer(Contact floodfill) {
+        return !floodfill.routerKey().equals(ownKey);
+    }
+
+    /** The timeouts of a ping and a survey precede a fallback. An apparent outage may be a sudden delay, though. */
+    private int getTimeoutMillis() {
+        long timeoutMillis = hasFoundOutage() ? MAX_TIMEOUT_MILLIS : 2 * roundTrip.getUpperBoundMillis();
+        return (int) Math.max(MIN_TIMEOUT_MILLIS, Math.min(MAX_TIMEOUT_MILLIS, timeoutMillis));
+    }
+
+    private long getIntervalMillis() {
+        long intervalMillis =
+                INTERVAL_MILLIS_PER_FLOODFILL * membership.getTable().size();
+        return Math.max(MAX_TIMEOUT_MILLIS, Math.min(MAX_INTERVAL_MILLIS, intervalMillis));
     }
 }

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     private final PoolKind kind;
     private final TunnelRanking ranking = new TunnelRanking();
     private final BuildScheduler buildScheduler;
+    private final TimeoutBackoff timeoutBackoff;
     private final DeadlineTimer maintenanceTimer;
     private final Set<Demand> demands = new LinkedHashSet<>();
     private long lastDegradationMillis = FirstHop.NEVER;
@@ -62,6 +64,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         this.context = context;
         this.kind = kind;
         buildScheduler = new BuildScheduler(context, this);
+        timeoutBackoff = new TimeoutBackoff(context.environment().clock());
         maintenanceTimer = new DeadlineTimer(context.environment(), this::handleMaintenanceTimeout);
         if (needsTunnels()) {
             maintenanceTimer.setDeadline(context.getNowMillis());
@@ -70,12 +73,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
 
     @Override
     public List<Tunnel> getTunnels() {
-        List<OriginTunnel> tunnels = ranking.getTunnels();
-        // A hedge prefers a disjoint tunnel to a better-ranked one, so suspect ones are offered only as a last resort.
-        if (!tunnels.isEmpty() && tunnels.get(0).getHealth() != TunnelHealth.SUSPECT) {
-            tunnels.removeIf(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT);
-        }
-        return Collections.unmodifiableList(tunnels);
+        return Collections.unmodifiableList(ranking.getUsableTunnels());
     }
 
     @Override
@@ -104,6 +102,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     }
 
     @Override
+    public TimeoutBackoff getTimeoutBackoff() {
+        return timeoutBackoff;
+    }
+
+    @Override
     public void handleLateBuild() {
         buildScheduler.recordLateBuild();
         expansionMillis = Long.MIN_VALUE;
@@ -118,7 +121,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         }
         if (tunnel.getPath().firstHop().needsVerification()
                 || context.getNowMillis() - lastDegradationMillis < VERIFICATION_WINDOW_MILLIS) {
-            tunnel.verifyHealth(true);
+            tunnel.verifyHealth(TunnelHealth.NEW);
         }
         if (build.isRetry() && tunnel.getPath().firstHop().isDown()) {
             // Its first hop has forwarded builds and discarded cells before, so the tunnel only carries the probe.
@@ -127,13 +130,13 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         }
         ranking.addTunnel(tunnel, context.environment().random());
         scheduleExpansion(tunnel);
-        retireSurplusTunnel(tunnel);
         maintainTunnels();
         notifyDemands();
     }
 
     @Override
     public void handleVerification() {
+        retireSurplusTunnels();
         notifyDemands();
     }
 
@@ -146,13 +149,14 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     }
 
     @Override
-    public void handleDegradation(OriginTunnel tunnel) {
+    public void handleDegradation(OriginTunnel tunnel, TunnelHealth previousHealth) {
         lastDegradationMillis = context.getNowMillis();
         if (tunnel.getHealth() == TunnelHealth.FAILED) {
             retireTunnel(tunnel);
-        } else {
-            // Failures are correlated, so the other tunnels are probed before requests fail over to them.
-            ranking.getTunnels().forEach(other -> other.verifyHealth(false));
+        } else if (previousHealth == TunnelHealth.RESPONSIVE) {
+            // Failures are correlated, so the other tunnels are probed. A timeout of those probes starts no further
+            // round.
+            ranking.getTunnels().forEach(other -> other.verifyHealth(TunnelHealth.UNVERIFIED));
         }
         maintainTunnels();
     }
@@ -183,13 +187,14 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         if (!needsTunnels()) {
             return;
         }
+        retireSurplusTunnels();
         long nowMillis = context.getNowMillis();
         boolean expanded = nowMillis >= expansionMillis;
         int targetCount = expanded ? kind.getTunnelCount() : 1;
         long deadlineMillis = expanded ? Long.MAX_VALUE : expansionMillis;
         List<TunnelPath> paths = new ArrayList<>();
         for (OriginTunnel tunnel : ranking.getTunnels()) {
-            if (!isDueForReplacement(tunnel) && !tunnel.getPath().fallback()) {
+            if (!isDueForReplacement(tunnel) && (!tunnel.getPath().fallback() || isOnlyAlternative(tunnel))) {
                 paths.add(tunnel.getPath());
                 boolean provisional = tunnel.getPath().sampleSize() < RelaySource.SUFFICIENT_SAMPLE_SIZE;
                 deadlineMillis = Math.min(
@@ -198,7 +203,10 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         }
         if (paths.size() < targetCount) {
             buildScheduler.startBuilds(paths, targetCount);
-            buildScheduler.startFallbackBuilds(getWorkingPaths(), ranking.countSuspectTunnels());
+        }
+        List<TunnelPath> workingPaths = getWorkingPaths();
+        if (paths.size() < targetCount || context.selector().shareFloodfillFirstHop(workingPaths)) {
+            buildScheduler.startFallbackBuilds(workingPaths, ranking.countSuspectTunnels());
             deadlineMillis = nowMillis + INCOMPLETE_POLL_MILLIS;
         }
         maintenanceTimer.setDeadline(deadlineMillis);
@@ -218,19 +226,27 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                 || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
     }
 
-    private static boolean isLikelyToFail(OriginTunnel tunnel) {
-        return tunnel.getHealth() == TunnelHealth.UNVERIFIED
-                && tunnel.getPath().firstHop().isDown();
+    /** Returns whether {@code tunnel} alone can reach the floodfill that is the first hop of all others (R11). */
+    private boolean isOnlyAlternative(OriginTunnel tunnel) {
+        List<TunnelPath> paths = new ArrayList<>(getWorkingPaths());
+        return !context.selector().shareFloodfillFirstHop(paths)
+                && paths.remove(tunnel.getPath())
+                && context.selector().shareFloodfillFirstHop(paths);
     }
 
-    /** If the pool is over its target, retires a failing, outdated or fallback tunnel, or else {@code newTunnel}. */
-    private void retireSurplusTunnel(OriginTunnel newTunnel) {
-        if (ranking.getTunnels().size() > kind.getTunnelCount()) {
-            OriginTunnel surplus = ranking.findTunnel(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
-                    .or(() -> ranking.findTunnel(ManagedPool::isLikelyToFail))
-                    .or(() -> ranking.findTunnel(this::isDueForReplacement))
-                    .or(() -> ranking.findTunnel(tunnel -> tunnel.getPath().fallback()))
-                    .orElse(newTunnel);
+    /** New tunnels count only once their probe has a result. Until then it is unknown which of them to keep. */
+    private void retireSurplusTunnels() {
+        List<OriginTunnel> tunnels = ranking.getTunnels();
+        tunnels.removeIf(tunnel -> tunnel.getHealth() == TunnelHealth.NEW);
+        while (tunnels.size() > kind.getTunnelCount()) {
+            OriginTunnel surplus = Collections.max(
+                    tunnels,
+                    Comparator.<OriginTunnel, Boolean>comparing(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
+                            .thenComparing(this::isDueForReplacement)
+                            .thenComparing(tunnel -> !isOnlyAlternative(tunnel))
+                            .thenComparing(tunnel -> tunnel.getPath().fallback())
+                            .thenComparing(OriginTunnel::getExpiryMillis, Comparator.reverseOrder()));
+            tunnels.remove(surplus);
             retireTunnel(surplus);
         }
     }

@@ -39,8 +39,10 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     interface Listener {
         PoolKind getKind();
 
-        /** The tunnel's health has become {@code SUSPECT} or {@code FAILED}. */
-        void handleDegradation(OriginTunnel tunnel);
+        TimeoutBackoff getTimeoutBackoff();
+
+        /** The tunnel's health has changed from {@code previousHealth} to {@code SUSPECT} or {@code FAILED}. */
+        void handleDegradation(OriginTunnel tunnel, TunnelHealth previousHealth);
 
         /** A tunnel has echoed a full-size probe. */
         void handleVerification();
@@ -75,7 +77,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 + listener.getKind()
                         .generateLifetimeMillis(context.environment().random());
         link = linkFactory.apply(this);
-        monitor = new TunnelMonitor(context.environment(), buildMillis, this);
+        monitor = new TunnelMonitor(context.environment(), buildMillis, listener.getTimeoutBackoff(), this);
     }
 
     @Override
@@ -137,11 +139,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     @Override
-    public void handleDegradation() {
+    public void handleDegradation(TunnelHealth previousHealth) {
         if (getHealth() == TunnelHealth.FAILED) {
             context.statistics().recordTunnelFailure();
         }
-        listener.handleDegradation(this);
+        listener.handleDegradation(this, previousHealth);
     }
 
     @Override
@@ -162,8 +164,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         return expiryMillis;
     }
 
-    void verifyHealth(boolean fullSize) {
-        monitor.verifyTunnel(fullSize);
+    void verifyHealth(TunnelHealth interimHealth) {
+        monitor.verifyTunnel(interimHealth);
     }
 
     void close() {

@@ -87,6 +87,17 @@ final class RelaySelector {
         return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
     }
 
+    /** Returns whether several {@code paths} all start at one floodfill, which none of them may then query (R11). */
+    boolean shareFloodfillFirstHop(List<TunnelPath> paths) {
+        return paths.size() > 1
+                && paths.stream().map(TunnelPath::getFirstRelay).distinct().count() == 1
+                && !isPlainRelay(paths.get(0).getFirstRelay());
+    }
+
+    boolean hasEnoughRelays() {
+        return source.getRelays().size() >= TunnelLimits.RELAY_COUNT;
+    }
+
     boolean isPlainRelay(Contact relay) {
         return !membership.getTable().contains(relay.routerKey());
     }

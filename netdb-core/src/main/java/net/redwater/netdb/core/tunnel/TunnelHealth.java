@@ -3,8 +3,10 @@ package net.redwater.netdb.core.tunnel;
 /** What the origin knows about a tunnel, from the most to the least preferred. */
 enum TunnelHealth {
     RESPONSIVE,
-    /** There is indirect reason for doubt, and a probe is in flight. */
+    /** Another tunnel of the pool is suspect, and a probe is in flight. */
     UNVERIFIED,
+    /** It was built after a failure, has not delivered a cell yet, and a probe is in flight. */
+    NEW,
     /** The last relay's answer is overdue, and the deciding probe is in flight. */
     SUSPECT,
     FAILED

@@ -14,9 +14,10 @@ import net.redwater.netdb.core.wire.Endpoint;
 /** One router's entry to onion tunnels: it creates the pools of local identities, and relays for other routers. */
 public final class TunnelManager {
     private final OriginContext context;
+    private final FloodfillSurvey survey;
     private final RelayService relayService;
 
-    /** {@code connectivityCheck} runs when builds or probes suggest that this router may be cut off. */
+    /** {@code connectivityCheck} runs when many floodfills are silent, so that this router may be cut off. */
     public TunnelManager(
             Environment environment,
             NetworkParameters parameters,
@@ -27,9 +28,9 @@ public final class TunnelManager {
             Runnable connectivityCheck) {
         LinkTable links = new LinkTable(environment);
         RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
-        FirstHopSet firstHops = new FirstHopSet(environment, selector, membership, connectivityCheck);
-        FloodfillSurvey survey =
-                new FloodfillSurvey(environment, identity.key(), membership, exchange.getDirectChannel());
+        FirstHopSet firstHops = new FirstHopSet(environment, selector, membership);
+        survey = new FloodfillSurvey(
+                environment, identity.key(), membership, exchange.getDirectChannel(), connectivityCheck);
         context = new OriginContext(
                 environment,
                 parameters,
@@ -37,14 +38,15 @@ public final class TunnelManager {
                 links,
                 selector,
                 firstHops,
-                new FloodfillFallback(selector, firstHops, survey),
+                new FloodfillFallback(environment.clock(), selector, firstHops, survey),
                 new TunnelStatistics(environment.metrics()));
         relayService = new RelayService(environment, parameters, identity.encryptionKeyPair(), links, exchange);
     }
 
-    /** Loads the persisted first hops. */
+    /** Loads the persisted first hops, and starts to ping floodfills. */
     public void start() {
         context.firstHops().load();
+        survey.start();
     }
 
     /** Handles a datagram of a tunnel traffic {@code type}, or throws {@link MalformedMessageException}. */

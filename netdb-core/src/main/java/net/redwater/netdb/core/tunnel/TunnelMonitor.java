@@ -25,6 +25,7 @@ final class TunnelMonitor {
 
     private final Environment environment;
     private final Listener listener;
+    private final TimeoutBackoff backoff;
     private final RoundTripEstimator roundTrip;
     private final DeadlineTimer timer;
     private TunnelHealth health = TunnelHealth.RESPONSIVE;
@@ -43,14 +44,15 @@ final class TunnelMonitor {
         /** A {@code fullSize} probe also detects a relay that forwards only small cells. */
         void sendProbe(boolean fullSize);
 
-        /** The health has become {@code SUSPECT} or {@code FAILED}. */
-        void handleDegradation();
+        /** The health has changed from {@code previousHealth} to {@code SUSPECT} or {@code FAILED}. */
+        void handleDegradation(TunnelHealth previousHealth);
 
         /** A probe is overdue, for the first time since the last answer. */
         void handleMissedProbe();
     }
 
-    TunnelMonitor(Environment environment, long buildMillis, Listener listener) {
+    TunnelMonitor(Environment environment, long buildMillis, TimeoutBackoff backoff, Listener listener) {
+        this.backoff = backoff;
         this.environment = environment;
         this.listener = listener;
         roundTrip = new RoundTripEstimator(buildMillis);
@@ -77,6 +79,9 @@ final class TunnelMonitor {
 
     /** Called for each authentic frame from the last relay. */
     void recordAnswer() {
+        if (health == TunnelHealth.SUSPECT || health == TunnelHealth.FAILED) {
+            backoff.recordSpuriousTimeout();
+        }
         health = TunnelHealth.RESPONSIVE;
         awaitingAnswer = false;
         awaitingEcho = false;
@@ -95,11 +100,11 @@ final class TunnelMonitor {
         unansweredProbeCount = 0;
     }
 
-    /** Probes a responsive tunnel, and ranks it lower until it answers. */
-    void verifyTunnel(boolean fullSize) {
+    /** Probes a responsive tunnel, which has {@code interimHealth} until it answers: {@code UNVERIFIED} or {@code NEW}. */
+    void verifyTunnel(TunnelHealth interimHealth) {
         if (health == TunnelHealth.RESPONSIVE) {
-            health = TunnelHealth.UNVERIFIED;
-            sendProbe(fullSize);
+            health = interimHealth;
+            sendProbe(interimHealth == TunnelHealth.NEW);
         }
     }
 
@@ -113,20 +118,39 @@ final class TunnelMonitor {
             // This router was paused or saturated, so the answer may be waiting in its own receive queue.
             setDeadline(getNowMillis() + Math.min(timerLagMillis, FAILURE_MARGIN_MILLIS));
             deadlineExtended = true;
-        } else if (health == TunnelHealth.SUSPECT || isIdleTimeoutExceeded()) {
-            reportMissedProbe();
-            health = TunnelHealth.FAILED;
-            listener.handleDegradation();
+        } else if (isIdleTimeoutExceeded()) {
+            degradeHealth(TunnelHealth.FAILED);
+        } else if (health == TunnelHealth.SUSPECT) {
+            handleSuspectTimeout();
         } else if (awaitingAnswer) {
             reportMissedProbe();
-            health = TunnelHealth.SUSPECT;
             sendProbe(true);
-            setDeadline(getNowMillis() + roundTrip.getUpperBoundMillis() * 3 / 2 + FAILURE_MARGIN_MILLIS);
-            listener.handleDegradation();
+            setDeadline(getNowMillis() + getAnswerTimeoutMillis());
+            degradeHealth(TunnelHealth.SUSPECT);
         } else {
             drawIdleInterval();
             sendProbe(false);
         }
+    }
+
+    /** The deciding probe counts against the first hop as early as any other, but the tunnel is kept for longer. */
+    private void handleSuspectTimeout() {
+        reportMissedProbe();
+        long failureMillis = lastProbeMillis
+                + roundTrip.getUpperBoundMillis() * 3 / 2
+                + FAILURE_MARGIN_MILLIS
+                + backoff.getMarginMillis();
+        if (getNowMillis() < failureMillis) {
+            setDeadline(failureMillis);
+        } else {
+            degradeHealth(TunnelHealth.FAILED);
+        }
+    }
+
+    private void degradeHealth(TunnelHealth newHealth) {
+        TunnelHealth previousHealth = health;
+        health = newHealth;
+        listener.handleDegradation(previousHealth);
     }
 
     /** Returns whether the relays may have dropped the tunnel by right, as they do while this router is paused. */
@@ -142,7 +166,10 @@ final class TunnelMonitor {
     }
 
     private long getAnswerTimeoutMillis() {
-        return roundTrip.getUpperBoundMillis() + TunnelLimits.RECEIPT_DELAY_MILLIS + ANSWER_MARGIN_MILLIS;
+        return roundTrip.getUpperBoundMillis()
+                + TunnelLimits.RECEIPT_DELAY_MILLIS
+                + ANSWER_MARGIN_MILLIS
+                + backoff.getMarginMillis();
     }
 
     private void sendProbe(boolean fullSize) {

@@ -11,6 +11,10 @@ import net.redwater.netdb.core.routing.Contact;
  * @param fallback whether {@link FloodfillFallback} selected them, so that the tunnel is to be replaced soon
  */
 record TunnelPath(FirstHop firstHop, List<Contact> relays, int sampleSize, boolean fallback) {
+    Contact getFirstRelay() {
+        return relays.get(0);
+    }
+
     Contact getLastRelay() {
         return relays.get(relays.size() - 1);
     }

@@ -3,8 +3,6 @@ package net.redwater.netdb.core.tunnel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,10 +29,6 @@ final class TunnelRanking {
         }
     }
 
-    Optional<OriginTunnel> findTunnel(Predicate<OriginTunnel> condition) {
-        return tunnels.stream().filter(condition).findFirst();
-    }
-
     long countSuspectTunnels() {
         return tunnels.stream()
                 .filter(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
@@ -49,6 +43,26 @@ final class TunnelRanking {
             alternateFirstHop(ranked, index);
         }
         return ranked;
+    }
+
+    /**
+     * Returns the tunnels for requests. A hedge prefers a disjoint tunnel to a better-ranked one, so those that are more
+     * likely to be broken than the best one are left out.
+     */
+    List<OriginTunnel> getUsableTunnels() {
+        int lowestRisk =
+                tunnels.stream().mapToInt(TunnelRanking::getRiskLevel).min().orElse(0);
+        List<OriginTunnel> ranked = getTunnels();
+        ranked.removeIf(tunnel -> getRiskLevel(tunnel) > lowestRisk);
+        return ranked;
+    }
+
+    private static int getRiskLevel(OriginTunnel tunnel) {
+        return switch (tunnel.getHealth()) {
+            case RESPONSIVE, UNVERIFIED -> 0;
+            case NEW -> tunnel.getPath().firstHop().isDown() ? 2 : 1;
+            case SUSPECT, FAILED -> 3;
+        };
     }
 
     private static void alternateFirstHop(List<OriginTunnel> ranked, int index) {

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.tunnel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.record.RecordKey;
@@ -92,6 +93,7 @@ class FirstHopTest {
     @Test
     void isolationKeepsTheFirstHopsAndContactsFewOtherRelays() {
         Endpoint originEndpoint = fixture.origin.contact.endpoint();
+        fixture.setFloodfills(List.of(fixture.floodfill));
         fixture.network.setFilter(datagram -> !datagram.source().equals(originEndpoint));
         fixture.scheduler.runUntil(() -> fixture.connectivityCheckCount > 0, 60_000);
         fixture.scheduler.advanceTime(4_000);

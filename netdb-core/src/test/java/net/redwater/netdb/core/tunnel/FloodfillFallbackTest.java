@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.record.RecordKey;
-import net.redwater.netdb.core.routing.Floodfill;
-import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.tunnel.TunnelTestNetwork.Router;
 import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +26,7 @@ class FloodfillFallbackTest {
     void createPool() {
         fixture.network.setDelayMillis(55);
         floodfills.forEach(floodfill -> fixture.relaySample.remove(floodfill.contact));
-        fixture.table = FloodfillTable.of(floodfills.stream()
-                .map(router -> new Floodfill(router.contact, 0))
-                .toList());
+        fixture.setFloodfills(floodfills);
         pool = fixture.createClientPool();
         stickyKeys = TunnelTestNetwork.getFirstHopKeys(pool);
     }
@@ -47,24 +48,96 @@ class FloodfillFallbackTest {
 
     @Test
     void reachableStickyHopsArePreferredToFloodfillsAsFirstHops() {
-        plainRelays.stream()
-                .filter(relay -> !stickyKeys.contains(relay.identity.key()))
-                .forEach(relay -> relay.host.crashProcess());
+        crashLaterRelays();
 
         assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(4_000);
         assertThat(TunnelTestNetwork.getFirstHopKeys(pool)).isSubsetOf(stickyKeys);
     }
 
     @Test
-    void oneFailedFirstHopCausesNoPing() {
-        fixture.getRelay(pool.getTunnels().get(0), 0).host.crashProcess();
+    void fallbackDoesNotChangeWhenTheOriginContactsFloodfills() {
+        crashLaterRelays();
 
         fixture.measureRecoveryMillis(pool);
-        fixture.scheduler.advanceTime(30_000);
+        fixture.scheduler.advanceTime(3_000);
 
-        assertThat(fixture.getDatagrams(DatagramType.QUERY))
-                .isNotEmpty()
-                .noneMatch(datagram -> datagram.source().equals(fixture.origin.contact.endpoint()));
+        assertThat(pool.getTunnels()).flatMap(Tunnel::getRelayKeys).anyMatch(fixture.table::contains);
+        List<Datagram> pings = fixture.getOriginDatagrams(DatagramType.QUERY);
+        assertThat(pings).hasSizeGreaterThan(5);
+        for (int index = 1; index < pings.size(); index++) {
+            assertThat(pings.get(index).sentAtMillis() - pings.get(index - 1).sentAtMillis())
+                    .isEqualTo(1_000);
+        }
+        assertThat(fixture.connectivityCheckCount).isZero();
+    }
+
+    @Test
+    void lastRelaysAreDrawnFromTheWholeTable() {
+        TunnelTestNetwork network = new TunnelTestNetwork(128);
+        network.relaySample.clear();
+        network.relays.subList(0, 64).forEach(floodfill -> floodfill.host.crashProcess());
+        network.setFloodfills(network.relays);
+        network.scheduler.runUntil(() -> network.connectivityCheckCount > 0, 60_000);
+
+        List<TunnelPool> pools = Stream.generate(() -> network.origin.manager.createPool(PoolKind.CLIENT))
+                .limit(20)
+                .toList();
+        network.scheduler.advanceTime(5_000);
+
+        Set<Endpoint> pingedEndpoints = network.getOriginDatagrams(DatagramType.QUERY).stream()
+                .map(Datagram::destination)
+                .collect(Collectors.toSet());
+        List<Endpoint> lastRelays = pools.stream()
+                .flatMap(clientPool -> clientPool.getTunnels().stream())
+                .map(tunnel -> network.getRelay(tunnel, 2).contact.endpoint())
+                .toList();
+        assertThat(lastRelays).hasSizeGreaterThanOrEqualTo(40);
+        assertThat(lastRelays).filteredOn(pingedEndpoints::contains).hasSizeBetween(1, lastRelays.size() / 2);
+    }
+
+    @Test
+    void routerWithoutASampleFallsBackOnlyDuringAnOutage() {
+        TunnelTestNetwork network = new TunnelTestNetwork(20);
+        network.relaySample.clear();
+        network.setFloodfills(network.relays);
+        TunnelPool newPool = network.origin.manager.createPool(PoolKind.CLIENT);
+        network.scheduler.advanceTime(10_000);
+        assertThat(network.getStartedBuildCount()).isZero();
+
+        network.relays.subList(0, 14).forEach(floodfill -> floodfill.host.crashProcess());
+
+        assertThat(network.measureRecoveryMillis(newPool)).isLessThan(6_000);
+    }
+
+    @Test
+    void poolWithOneFloodfillAsItsOnlyFirstHopKeepsATunnelThroughAnother() {
+        TunnelTestNetwork network = new TunnelTestNetwork(12);
+        network.relaySample.subList(6, 12).clear();
+        network.setFloodfills(network.relays);
+        Set<Endpoint> unusableHops =
+                network.relaySample.stream().skip(1).map(Contact::endpoint).collect(Collectors.toSet());
+        network.network.setFilter(datagram -> !datagram.source().equals(network.origin.contact.endpoint())
+                || !unusableHops.contains(datagram.destination()));
+        TunnelPool newPool = network.createClientPool();
+
+        for (int rotation = 0; rotation < 3; rotation++) {
+            network.scheduler.advanceTime(rotation == 0 ? 5_000 : 7 * 60_000);
+            assertThat(newPool.getTunnels()).hasSize(4);
+            assertThat(TunnelTestNetwork.getFirstHopKeys(newPool)).hasSizeGreaterThan(1);
+        }
+        assertThat(network.getStartedBuildCount()).isLessThan(60);
+    }
+
+    @Test
+    void floodfillsThatKeepChangingCauseFewSurveys() {
+        fixture.network.setLossProbability(0.4);
+        pool.close();
+
+        fixture.scheduler.advanceTime(160_000);
+
+        assertThat(fixture.countOriginMessages(DatagramType.QUERY))
+                .as("160 single pings and up to 13 surveys")
+                .isBetween(200L, 165 + 13L * floodfills.size());
     }
 
     @Test
@@ -81,5 +154,11 @@ class FloodfillFallbackTest {
                 .mapToInt(datagram -> datagram.bytes().length)
                 .sum();
         assertThat(sentBytes / durationSeconds).isLessThan(4_000);
+    }
+
+    private void crashLaterRelays() {
+        plainRelays.stream()
+                .filter(relay -> !stickyKeys.contains(relay.identity.key()))
+                .forEach(relay -> relay.host.crashProcess());
     }
 }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,7 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.testing.Datagram;
@@ -35,12 +37,14 @@ final class TunnelTestNetwork implements ReadyMembership {
     /** The limit of the routers that start from now on. */
     long bandwidthBytesPerSecond = LoadControl.UNLIMITED_BANDWIDTH;
 
+    FloodfillTable table = FloodfillTable.EMPTY;
+    private final List<Runnable> membershipListeners = new ArrayList<>();
+
     final Router origin = new Router(network.addHost());
     final Router floodfill = new Router(network.addHost());
     final List<Router> relays = new ArrayList<>();
     final List<Contact> relaySample = new ArrayList<>();
     final List<IncomingRequest> servedRequests = new ArrayList<>();
-    FloodfillTable table = FloodfillTable.EMPTY;
     RequestHandler handler = request -> request.reply(new byte[] {1}, null);
     boolean isolated;
     int connectivityCheckCount;
@@ -175,6 +179,32 @@ final class TunnelTestNetwork implements ReadyMembership {
 
     long getStartedBuildCount() {
         return origin.host.getCounterValue("tunnel_builds_started");
+    }
+
+    /** Makes {@code routers} the floodfills. Only the origin is notified, so no other router pings them. */
+    void setFloodfills(List<Router> routers) {
+        table = FloodfillTable.of(
+                routers.stream().map(router -> new Floodfill(router.contact, 0)).toList());
+        membershipListeners.get(0).run();
+    }
+
+    List<Datagram> getOriginDatagrams(DatagramType type) {
+        return getDatagrams(type).stream()
+                .filter(datagram -> datagram.source().equals(origin.contact.endpoint()))
+                .toList();
+    }
+
+    /** Counts the origin's datagrams of {@code type}, without retransmissions. */
+    long countOriginMessages(DatagramType type) {
+        return getOriginDatagrams(type).stream()
+                .map(datagram -> ByteBuffer.wrap(datagram.bytes()))
+                .distinct()
+                .count();
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        membershipListeners.add(listener);
     }
 
     @Override

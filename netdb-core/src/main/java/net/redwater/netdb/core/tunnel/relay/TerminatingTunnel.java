@@ -9,10 +9,12 @@ import net.redwater.netdb.core.tunnel.onion.Frame;
 import net.redwater.netdb.core.tunnel.onion.FrameType;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /** A tunnel on its last relay, which echoes probes and runs the fan-out of each request. */
 final class TerminatingTunnel extends EstablishedTunnel {
     private final long tunnelNumber;
+    private @Nullable Cancellable receiptTimer;
     private int lastSequence;
     private boolean closed;
 
@@ -56,16 +58,25 @@ final class TerminatingTunnel extends EstablishedTunnel {
     }
 
     private void executeRequest(int messageId, byte[] request) {
-        Cancellable receiptTimer = service.getScheduler()
-                .schedule(
-                        TunnelLimits.RECEIPT_DELAY_MILLIS, () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
-        service.getExchange().relay(request, flow, response -> {
-            receiptTimer.cancel();
-            Frame.splitMessage(messageId, response).forEach(this::sendFrame);
-        });
+        if (receiptTimer == null) {
+            receiptTimer = service.getScheduler()
+                    .schedule(
+                            TunnelLimits.RECEIPT_DELAY_MILLIS,
+                            () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
+        }
+        service.getExchange()
+                .relay(
+                        request,
+                        flow,
+                        response -> Frame.splitMessage(messageId, response).forEach(this::sendFrame));
     }
 
     private void sendFrame(Frame frame) {
+        // Any frame shows the origin that the tunnel works, so it replaces the receipts of all earlier requests.
+        if (receiptTimer != null) {
+            receiptTimer.cancel();
+            receiptTimer = null;
+        }
         if (!closed && lastSequence < Link.MAX_SEQUENCE && !flow.isExhausted()) {
             lastSequence++;
             sendCell(inboundLink, lastSequence, cipher.sealFrame(lastSequence, frame));

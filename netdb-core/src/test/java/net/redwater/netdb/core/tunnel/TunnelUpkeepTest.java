@@ -1,0 +1,106 @@
+package net.redwater.netdb.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What probes, receipts and replacements cost and achieve when relays are slow or discard cells. */
+class TunnelUpkeepTest {
+    private static final long DELAY_MILLIS = 55;
+
+    private final TunnelTestNetwork fixture = new TunnelTestNetwork(30);
+    private TunnelPool pool;
+
+    @BeforeEach
+    void createPool() {
+        fixture.network.setDelayMillis(DELAY_MILLIS);
+        pool = fixture.createClientPool();
+    }
+
+    @Test
+    void lastingQueueingDelayCausesFewProbesAndNoRebuild() {
+        addQueueingDelay();
+        sendRequests(60);
+        long cellCount = fixture.countOriginMessages(DatagramType.CELL);
+        long buildCount = fixture.getStartedBuildCount();
+
+        sendRequests(240);
+
+        assertThat(fixture.countOriginMessages(DatagramType.CELL) - cellCount - 240)
+                .as("probes; an idle pool sends 21")
+                .isLessThan(35);
+        assertThat(fixture.getStartedBuildCount()).isEqualTo(buildCount);
+    }
+
+    @Test
+    void failoverIsFastAgainAfterTheDelayHasEnded() {
+        addQueueingDelay();
+        sendRequests(60);
+        fixture.network.setDelayMillis(DELAY_MILLIS);
+        fixture.scheduler.advanceTime(13 * 60_000);
+
+        pool.getTunnels().forEach(tunnel -> fixture.getRelay(tunnel, 2).host.crashProcess());
+
+        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(3_000);
+    }
+
+    @Test
+    void concurrentSlowRequestsShareOneReceipt() {
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fixture.floodfill.host.crashProcess();
+
+        for (int index = 0; index < 3; index++) {
+            tunnel.send(fixture.createRequest(), response -> {});
+            fixture.scheduler.advanceTime(50);
+        }
+        fixture.scheduler.advanceTime(2_000);
+
+        assertThat(fixture.getDatagrams(DatagramType.CELL))
+                .filteredOn(datagram -> datagram.destination().equals(fixture.origin.contact.endpoint()))
+                .hasSize(1);
+    }
+
+    @Test
+    void replacementThatEchoesItsProbeDisplacesThoseThatHaveNot() {
+        Set<RecordKey> hostileKeys = TunnelTestNetwork.getFirstHopKeys(pool);
+        fixture.relays.subList(0, 6).forEach(relay -> hostileKeys.add(relay.identity.key()));
+        Set<Endpoint> hostileEndpoints = hostileKeys.stream()
+                .map(key -> fixture.getRelay(key).contact.endpoint())
+                .collect(Collectors.toSet());
+        fixture.network.setFilter(datagram ->
+                datagram.getType() != DatagramType.CELL || !hostileEndpoints.contains(datagram.destination()));
+
+        pool.getTunnels().get(0).send(fixture.createRequest(), response -> {});
+        fixture.scheduler.runUntil(
+                () -> fixture.getDatagrams(DatagramType.CELL).stream()
+                        .anyMatch(datagram -> datagram.destination().equals(fixture.origin.contact.endpoint())),
+                10_000);
+        fixture.scheduler.advanceTime(DELAY_MILLIS);
+
+        assertThat(pool.getTunnels())
+                .isNotEmpty()
+                .flatMap(Tunnel::getRelayKeys)
+                .doesNotContainAnyElementsOf(hostileKeys);
+    }
+
+    /** Makes one in 20 datagrams wait, together with its retransmissions. */
+    private void addQueueingDelay() {
+        fixture.network.setDelayFunction(datagram ->
+                DELAY_MILLIS + (new SplittableRandom(Arrays.hashCode(datagram.bytes())).nextInt(20) == 0 ? 700 : 0));
+    }
+
+    private void sendRequests(int requestCount) {
+        for (int index = 0; index < requestCount; index++) {
+            pool.getTunnels().get(0).send(fixture.createRequest(), response -> {});
+            fixture.scheduler.advanceTime(500);
+        }
+    }
+}
