@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,34 @@ class RelayOverloadTest {
         assertThat(otherAdmittedCount).isGreaterThan(180);
         assertThat(lastRelay.host.getCounterValue("bandwidth_dropped_datagrams"))
                 .isZero();
+    }
+
+    @Test
+    void peerThatSendsMoreBuildsThanTheTableHoldsDoesNotExcludeOthers() {
+        TunnelTestNetwork fixture = new TunnelTestNetwork(3);
+        TunnelTestNetwork.Router relay = fixture.relays.get(0);
+        Environment peer = fixture.network.addHost().getEnvironment();
+        int tableCapacity = 8192;
+        for (int linkNumber = 0; linkNumber < tableCapacity; linkNumber++) {
+            BuildInitiator initiator = Objects.requireNonNull(
+                    BuildInitiator.create(peer, TunnelTestNetwork.PARAMETERS, List.of(relay.contact)));
+            peer.transport()
+                    .send(
+                            relay.contact.endpoint(),
+                            new ByteWriter()
+                                    .writeU8(DatagramType.BUILD_REQUEST.getCode())
+                                    .writeInt(linkNumber)
+                                    .writeLong(0)
+                                    .writeBytes(initiator.getRequestRecords())
+                                    .toByteArray());
+            fixture.scheduler.advanceTime(linkNumber % 2);
+        }
+        fixture.scheduler.advanceTime(100);
+        assertThat(relay.host.getCounterValue("relay_builds_accepted")).isEqualTo(tableCapacity);
+
+        fixture.createClientPool();
+
+        assertThat(relay.host.getCounterValue("relay_builds_refused")).isZero();
     }
 
     private void fillUplink(TunnelTestNetwork.Router relay) {

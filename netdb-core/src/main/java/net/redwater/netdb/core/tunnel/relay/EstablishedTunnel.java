@@ -7,6 +7,7 @@ import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.onion.BuildResponder;
 import net.redwater.netdb.core.tunnel.onion.RelayCipher;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+import net.redwater.netdb.core.wire.Endpoint;
 
 /** A relayed tunnel whose build reply has been sent: its link toward the origin, its cipher and its lifetime. */
 abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
@@ -15,6 +16,7 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
     final RelayCipher cipher;
     final Flow flow;
 
+    private final Endpoint previousHop;
     private final long startMillis;
     private long lastForwardCellMillis;
 
@@ -24,14 +26,25 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
         this.service = service;
         inboundLink = inbound.establishLink(responder.createReply(nextReplyRecords), this);
         cipher = responder.createCipher();
-        flow = service.createFlow(inbound.getPeer());
+        previousHop = inbound.getPeer();
+        flow = service.createFlow(previousHop);
         startMillis = service.getNowMillis();
         lastForwardCellMillis = startMillis;
     }
 
     @Override
+    public final Endpoint getPreviousHop() {
+        return previousHop;
+    }
+
+    @Override
+    public final boolean isPreviousHopValidated() {
+        return inboundLink.isPeerValidated();
+    }
+
+    @Override
     public final long getExpiryMillis() {
-        if (!inboundLink.isPeerValidated()) {
+        if (!isPreviousHopValidated()) {
             return startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS;
         }
         return Math.min(

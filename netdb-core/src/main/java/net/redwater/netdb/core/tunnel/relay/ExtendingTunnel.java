@@ -50,6 +50,16 @@ final class ExtendingTunnel implements RelayedTunnel, OutboundHandshake.Listener
     }
 
     @Override
+    public Endpoint getPreviousHop() {
+        return inbound.getPeer();
+    }
+
+    @Override
+    public boolean isPreviousHopValidated() {
+        return false;
+    }
+
+    @Override
     public long getExpiryMillis() {
         return expiryMillis;
     }

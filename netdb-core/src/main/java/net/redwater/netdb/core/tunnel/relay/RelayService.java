@@ -1,8 +1,5 @@
 package net.redwater.netdb.core.tunnel.relay;
 
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.SealedRequest;
@@ -29,22 +26,18 @@ public final class RelayService {
 
     private static final long SWEEP_INTERVAL_MILLIS = 30_000;
 
-    /** The interval while the table is full, so that unconfirmed builds release their entries promptly. */
-    private static final long FULL_SWEEP_INTERVAL_MILLIS = 1_000;
-
     private final Environment environment;
     private final NetworkParameters parameters;
     private final AgreementKeyPair staticKeys;
     private final LinkTable links;
     private final Exchange exchange;
-    private final Set<RelayedTunnel> tunnels = new LinkedHashSet<>();
+    private final TunnelTable tunnels;
     private final BuildReplayFilter replayFilter = new BuildReplayFilter();
     private final Reassembler reassembler = new Reassembler(SealedRequest.MAX_REQUEST_BYTES);
     private final DeadlineTimer sweepTimer;
     private final Counter acceptedCounter;
     private final Counter refusedCounter;
     private final Counter refusedCellCounter;
-    private long lastSweepMillis;
     private long flowCount;
 
     public RelayService(
@@ -59,7 +52,7 @@ public final class RelayService {
         this.links = links;
         this.exchange = exchange;
         sweepTimer = new DeadlineTimer(environment, this::closeExpiredTunnels);
-        lastSweepMillis = getNowMillis();
+        tunnels = new TunnelTable(MAX_TUNNELS, parameters.addressPrefixRules());
         acceptedCounter = environment.metrics().getCounter("relay_builds_accepted", "Tunnels accepted for relaying.");
         refusedCounter = environment
                 .metrics()
@@ -87,9 +80,8 @@ public final class RelayService {
             return;
         }
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
-        if (tunnels.size() == MAX_TUNNELS
+        if (!tunnels.canAdmit(inbound.getPeer())
                 || exchange.getLoadControl().getShare(TrafficClass.RELAY).isFull()) {
-            sweepTimer.setDeadline(lastSweepMillis + FULL_SWEEP_INTERVAL_MILLIS);
             refusedCounter.increment();
             inbound.refuseRequest();
             return;
@@ -107,12 +99,12 @@ public final class RelayService {
     }
 
     void addTunnel(RelayedTunnel tunnel) {
-        tunnels.add(tunnel);
+        tunnels.addTunnel(tunnel, getNowMillis());
         scheduleSweep();
     }
 
     void removeTunnel(RelayedTunnel tunnel) {
-        tunnels.remove(tunnel);
+        tunnels.removeTunnel(tunnel);
     }
 
     /** Creates the account of one tunnel. Its source is the previous hop, so many tunnels of one origin gain little. */
@@ -148,9 +140,9 @@ public final class RelayService {
     }
 
     private void closeExpiredTunnels() {
-        lastSweepMillis = getNowMillis();
-        for (RelayedTunnel tunnel : List.copyOf(tunnels)) {
-            if (tunnel.getExpiryMillis() <= lastSweepMillis) {
+        long nowMillis = getNowMillis();
+        for (RelayedTunnel tunnel : tunnels.getTunnels()) {
+            if (tunnel.getExpiryMillis() <= nowMillis) {
                 tunnel.close();
             }
         }
@@ -158,7 +150,7 @@ public final class RelayService {
     }
 
     private void scheduleSweep() {
-        if (!tunnels.isEmpty() && !sweepTimer.isSet()) {
+        if (tunnels.size() > 0 && !sweepTimer.isSet()) {
             sweepTimer.setDeadline(getNowMillis() + SWEEP_INTERVAL_MILLIS);
         }
     }
