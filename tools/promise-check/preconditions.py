@@ -43,6 +43,16 @@ def find_partition(history: History, operation: Operation) -> dict[int, float]:
     }
 
 
+def is_confined_to_partition(history: History, save: Operation, time: float) -> bool:
+    """Returns whether the publisher was cut off from `save` until `time`."""
+    return any(
+        fault.kind == "partition"
+        and fault.router == save.router
+        and fault.start_time <= save.end_time
+        for fault in find_faults(history, time, time)
+    )
+
+
 def has_tolerable_faults(
     history: History, operation: Operation, placements: list[Placement]
 ) -> bool:

@@ -14,6 +14,7 @@ from preconditions import (
     find_unhealthy_routers,
     find_unlisted_routers,
     has_tolerable_faults,
+    is_confined_to_partition,
 )
 
 LOOKUP_DEADLINE_SECONDS = 10
@@ -185,6 +186,8 @@ def check_version_is_replaced(history: History) -> Iterator[Verdict]:
     """Promise 3: from 60 s after a save, each reachable closest replica has it."""
     cases = list_stored_saves(history, REPLACEMENT_DEADLINE_SECONDS)
     for snapshot, save, placement in cases:
+        if is_confined_to_partition(history, save, snapshot.start_time):
+            continue
         exempt = find_faulty_routers(history, snapshot.start_time, snapshot.end_time)
         exempt |= find_unhealthy_routers(history, snapshot.start_time)
         exempt |= find_unlisted_routers(history, snapshot.start_time)

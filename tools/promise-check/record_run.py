@@ -15,7 +15,6 @@ from workload import Workload
 
 MIN_DURATION_SECONDS = 130
 MAX_DURATION_SECONDS = 1800
-READER_THREAD_COUNT = 16
 # 16 services stop at staggered times, so that no republish masks a lost record.
 # The last two never publish.
 PUBLISH_COUNTS = [sys.maxsize] * 8 + list(range(2, 66, 4)) + [0, 0]
@@ -26,7 +25,9 @@ def record_run(devnet: Devnet, history: History, seed: int, schedule: Schedule) 
     publishers, readers = clients[:3], [router.client for router in clients[3:]]
     history.router_keys = [router.key for router in devnet.routers]
     workload = Workload(history)
-    with ThreadPoolExecutor(len(PUBLISH_COUNTS) + READER_THREAD_COUNT + 2) as pool:
+    with ThreadPoolExecutor(
+        len(PUBLISH_COUNTS) + schedule.reader_thread_count + 2
+    ) as pool:
         services = list(pool.map(devnet.create_service, range(len(PUBLISH_COUNTS))))
         key_space, now = devnet.read_key_space(), time.time()
         for key in history.router_keys + [service.key for service in services]:
@@ -49,7 +50,7 @@ def record_run(devnet: Devnet, history: History, seed: int, schedule: Schedule) 
                         PUBLISH_COUNTS[index],
                     )
                 )
-            for index in range(READER_THREAD_COUNT):
+            for index in range(schedule.reader_thread_count):
                 reader = readers[index % len(readers)]
                 futures.append(
                     pool.submit(

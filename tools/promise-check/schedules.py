@@ -54,6 +54,7 @@ def run_overload(injector: FaultInjector, random: Random) -> None:
 class Schedule:
     inject_faults: Callable[[FaultInjector, Random], None]
     rotates_keys: bool
+    reader_thread_count: int = 16
 
 
 SCHEDULES = {
@@ -61,5 +62,5 @@ SCHEDULES = {
     "restores": Schedule(run_restores, rotates_keys=True),
     "partitions": Schedule(run_partitions, rotates_keys=False),
     "removal": Schedule(run_removal, rotates_keys=True),
-    "overload": Schedule(run_overload, rotates_keys=False),
+    "overload": Schedule(run_overload, rotates_keys=False, reader_thread_count=256),
 }

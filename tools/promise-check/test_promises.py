@@ -141,3 +141,10 @@ class PromisesTest(unittest.TestCase):
     def test_slow_recovery_fails(self) -> None:
         self.history.faults = [Fault(0, "kill_kept", 4, 5, recovery_seconds=61)]
         self.assert_failed_checks(promises.check_router_recovers)
+
+    def test_save_of_cut_off_publisher_must_spread_after_partition(self) -> None:
+        self.history.snapshots = [create_snapshot(70, 3)]
+        self.history.faults = [Fault(8, "partition", 2, 66)]
+        self.assert_failed_checks()
+        self.history.faults[0].end_time = 64
+        self.assert_failed_checks(promises.check_version_is_replaced)
