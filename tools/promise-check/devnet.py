@@ -14,7 +14,7 @@ from typing import Callable
 
 from api_client import ApiClient, Service
 from placement import KeySpace
-from record_store import RecordStore
+from record_store import DATABASES, RecordStore
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 LAUNCHER = REPOSITORY / "packaging/bin/netdb"
@@ -77,6 +77,8 @@ class Devnet:
         if self._rotates_keys:
             self.stop_routers()
             for path in manifest.parent.glob("*/network.toml"):
+                # Records of the first start are invalid under the new parameters.
+                RecordStore(path.parent).replace_databases(DATABASES, from_backup=False)
                 period = f"{FAST_ROTATION_SECONDS}s"
                 update_toml(
                     path,
