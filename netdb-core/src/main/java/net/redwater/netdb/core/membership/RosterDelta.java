@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -79,6 +81,16 @@ record RosterDelta(List<Change> changes) {
             }
         }
         return writer.toByteArray();
+    }
+
+    RosterDelta intersectWith(RosterDelta other) {
+        return new RosterDelta(
+                changes.stream().filter(Set.copyOf(other.changes)::contains).toList());
+    }
+
+    boolean isAppliedIn(Roster roster) {
+        return changes.stream()
+                .allMatch(change -> Objects.equals(change.member(), roster.findMember(change.position())));
     }
 
     boolean affects(long position) {

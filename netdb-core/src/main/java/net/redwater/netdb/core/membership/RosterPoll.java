@@ -18,6 +18,7 @@ final class RosterPoll {
     private static final int LARGE_CHANGE_DIVISOR = 20;
 
     private static final int MAX_CONCURRENT_DOWNLOADS = 4;
+    private static final int MIN_UNANIMOUS_VOTER_COUNT = 4;
 
     /** What the replies must include for the poll to count. */
     enum Requirement {
@@ -37,15 +38,30 @@ final class RosterPoll {
     /**
      * @param delta the majority's changes, or null if the poll failed
      * @param large whether {@code delta} changes a large share of the roster
+     * @param contested whether {@code delta} has a change that is not unanimous
      * @param conclusive false if a single liar may have kept changes out of {@code delta}
      * @param majorityReplied whether most of the sample was reachable
      */
     record Result(
             @Nullable RosterDelta delta,
             boolean large,
+            boolean contested,
             boolean conclusive,
             boolean majorityReplied,
-            long startMonotonicMillis) {}
+            long startMonotonicMillis) {
+        /** Returns this result with only the changes that {@code later} has too, or a failure if that poll failed. */
+        Result intersectWith(Result later) {
+            return delta == null || later.delta == null
+                    ? later
+                    : new Result(
+                            delta.intersectWith(later.delta),
+                            large,
+                            false,
+                            conclusive,
+                            majorityReplied,
+                            startMonotonicMillis);
+        }
+    }
 
     private record ReceivedVote(Response.Reply reply, Vote vote) {}
 
@@ -195,7 +211,9 @@ final class RosterPoll {
         downloads.values().forEach(RosterDownload::cancel);
         RosterDelta delta = outcome == null ? null : outcome.accepted();
         boolean large = delta != null && isLarge(delta.changes().size(), 0);
+        boolean contested =
+                delta != null && !delta.changes().isEmpty() && !tally.isUnanimous(delta, MIN_UNANIMOUS_VOTER_COUNT);
         boolean conclusive = outcome != null && outcome.conclusive();
-        callback.accept(new Result(delta, large, conclusive, majorityReplied, startMonotonicMillis));
+        callback.accept(new Result(delta, large, contested, conclusive, majorityReplied, startMonotonicMillis));
     }
 }

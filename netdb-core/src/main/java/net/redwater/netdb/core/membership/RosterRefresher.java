@@ -57,10 +57,7 @@ final class RosterRefresher {
         if (!local.isFresh() && seedsFirst == (failureCount % 2 == 0)) {
             pollSeeds();
         } else if (failureCount == 0 && (local.isFresh() || origin == LocalRoster.Origin.IMPORT)) {
-            startPoll(
-                    PeerSample.draw(context, local.getTable(), NARROW_PEER_COUNT),
-                    RosterPoll.Requirement.MAJORITY,
-                    this::handleNarrowResult);
+            pollNarrowly(this::handleNarrowResult);
         } else {
             pollWidely();
         }
@@ -83,6 +80,13 @@ final class RosterRefresher {
             local.apply(result.delta());
             pollWidely();
         }
+    }
+
+    private void pollNarrowly(Consumer<RosterPoll.Result> callback) {
+        startPoll(
+                PeerSample.draw(context, local.getTable(), NARROW_PEER_COUNT),
+                RosterPoll.Requirement.MAJORITY,
+                callback);
     }
 
     private void pollWidely() {
@@ -114,14 +118,17 @@ final class RosterRefresher {
     }
 
     /**
-     * Liars are the majority of a small sample now and then. The next poll undoes a small false change, but a large one
-     * could replace the peers of all later polls, and a false report of its own removal makes a floodfill rejoin.
+     * Liars are the majority of a small sample now and then. A few false entries displace a key's replicas, many could
+     * replace the peers of all later polls, and a false report of its own removal makes a floodfill rejoin.
      */
     private void handleNarrowResult(RosterPoll.Result result) {
         RosterDelta delta = result.delta();
         boolean critical = delta != null && (result.large() || delta.affects(context.getOwnPosition()));
-        if (critical && local.getTable().size() > NARROW_PEER_COUNT) {
+        boolean sampled = local.getTable().size() > NARROW_PEER_COUNT;
+        if (sampled && critical) {
             pollWidely();
+        } else if (sampled && result.contested()) {
+            pollNarrowly(later -> handleResult(result.intersectWith(later)));
         } else {
             handleResult(result);
         }

@@ -96,6 +96,14 @@ final class VoteTally {
         return decideChanges(supportCounts, voterCount, unknownCount);
     }
 
+    /** Returns whether at least {@code minVoterCount} peers voted, and each is known to have all of {@code delta}. */
+    boolean isUnanimous(RosterDelta delta, int minVoterCount) {
+        return getVoters().size() >= minVoterCount
+                && ballots.stream()
+                        .map(ballot -> knownRosters.get(ballot.rosterDigest()))
+                        .allMatch(roster -> roster != null && delta.isAppliedIn(roster));
+    }
+
     private static Outcome decideChanges(
             Map<RosterDelta.Change, Integer> supportCounts, int voterCount, int unknownCount) {
         List<RosterDelta.Change> accepted = new ArrayList<>();

@@ -64,6 +64,19 @@ class HostileMembershipTest {
     }
 
     @Test
+    void liarsThatWinANarrowPollCannotAddASingleEntry() {
+        MembershipCluster largerCluster = MembershipCluster.start(20, 60);
+        List<Floodfill> expected = largerCluster.getRouter(0).getFloodfills();
+        List<Floodfill> falseTable = new ArrayList<>(expected);
+        falseTable.addAll(largerCluster.createUnreachableFloodfills(1));
+        // The liars are 3 of the 5 voters in 0.9% of about 1,000 polls.
+        largerCluster.getRouters(3, 6).forEach(router -> LyingVoter.install(largerCluster, router, falseTable));
+
+        largerCluster.assertThroughout(
+                300_000, router -> assertThat(router.getFloodfills()).isEqualTo(expected));
+    }
+
+    @Test
     void liveRouterCanNeitherBackdateItsAgeNorSkipProbation() {
         long nowMillis = cluster.getWallMillis();
         long activationMillis = SlotSchedule.getEarliestActivationMillis(nowMillis);
