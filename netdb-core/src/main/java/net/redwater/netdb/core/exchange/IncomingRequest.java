@@ -27,6 +27,9 @@ public interface IncomingRequest {
     /** Answers with a reply that does not count toward the completion rules. Under overload it may be omitted. */
     void refuse(byte[] payload);
 
+    /** Keeps the coming {@link #reply} from counting toward the completion rules, so that the fan-out awaits others. */
+    void excludeFromRules();
+
     /** Refuses with a BUSY datagram, as a failed admission does. */
     void shedQuery();
 

@@ -20,15 +20,14 @@ record ReplyDatagram(
         ByteReader reader = DatagramType.createReader(datagram);
         int queryId = reader.readInt();
         int flags = reader.readU8();
-        int variant = flags & ~DEFERRED_FLAG;
-        if (variant > HAS_ATTACHMENT_FLAG) {
-            throw new MalformedMessageException("reply flags are " + flags + ", expected 0 to 2 or 4 to 6");
+        if (flags > (REFUSED_FLAG | HAS_ATTACHMENT_FLAG | DEFERRED_FLAG)) {
+            throw new MalformedMessageException("reply flags are " + flags + ", expected 0 to 7");
         }
         return new ReplyDatagram(
                 queryId,
-                variant == REFUSED_FLAG,
-                variant == HAS_ATTACHMENT_FLAG,
-                flags != variant,
+                (flags & REFUSED_FLAG) != 0,
+                (flags & HAS_ATTACHMENT_FLAG) != 0,
+                (flags & DEFERRED_FLAG) != 0,
                 reader.readLong(),
                 reader.readRemainingBytes());
     }

@@ -34,6 +34,7 @@ final class ServedQuery implements IncomingRequest {
     private byte @Nullable [] replyDatagram;
     private byte @Nullable [] attachment;
     private boolean refused;
+    private boolean excludedFromRules;
     private int pullCount;
     private @Nullable PendingUpload pendingUpload;
 
@@ -98,6 +99,11 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
+    public void excludeFromRules() {
+        excludedFromRules = true;
+    }
+
+    @Override
     public void shedQuery() {
         shed = true;
         context.refusals().sendBusy(source, queryId);
@@ -157,8 +163,9 @@ final class ServedQuery implements IncomingRequest {
         }
         byte[] ciphertext = cipher.sealReply(environment.crypto(), token, payload);
         boolean deferred = environment.clock().getMonotonicMillis() > receivedAtMillis;
-        replyDatagram =
-                new ReplyDatagram(queryId, refused, offeredAttachment != null, deferred, token, ciphertext).encode();
+        replyDatagram = new ReplyDatagram(
+                        queryId, refused || excludedFromRules, offeredAttachment != null, deferred, token, ciphertext)
+                .encode();
         attachment = offeredAttachment;
         this.refused = refused;
         pendingUpload = null;

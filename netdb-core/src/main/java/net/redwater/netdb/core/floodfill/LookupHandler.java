@@ -83,6 +83,10 @@ final class LookupHandler {
         if (!request.requestAdmission(query.routingKey().suffix())) {
             return;
         }
+        if (readiness == Readiness.PROVISIONAL) {
+            // Otherwise it would displace an answer that the reader can count.
+            request.excludeFromRules();
+        }
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         request.reply(
                 encoder.apply(new DirectoryReply.Answer(stamp, readiness == Readiness.PROVISIONAL)),

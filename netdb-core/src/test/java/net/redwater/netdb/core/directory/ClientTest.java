@@ -108,6 +108,17 @@ class ClientTest {
     }
 
     @Test
+    void twoProvisionalAnswersCostNoSecondAttempt() {
+        fixture.publish(1);
+        assertFound(1, true);
+        long expectedMillis = measureLookupMillis();
+
+        closest.subList(0, 2).forEach(router -> router.setIsolated(true));
+
+        assertThat(measureLookupMillis()).isEqualTo(expectedMillis);
+    }
+
+    @Test
     void answerStaysValidWhenItsReplicaRestarts() {
         fixture.publish(1);
         closest.get(7).host.crashProcess();
@@ -213,6 +224,12 @@ class ClientTest {
         assertThat(expiries)
                 .hasSize(1)
                 .allMatch(expiry -> expiry >= nowMillis + TestRecords.PARAMETERS.serviceLifetimeMillis());
+    }
+
+    private long measureLookupMillis() {
+        long startMillis = fixture.network.getScheduler().getWallTimeMillis();
+        assertFound(1, true);
+        return fixture.network.getScheduler().getWallTimeMillis() - startMillis;
     }
 
     private void serveEverywhere(SignedRecord record) {

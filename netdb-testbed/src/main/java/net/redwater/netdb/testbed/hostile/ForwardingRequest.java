@@ -34,6 +34,11 @@ public abstract class ForwardingRequest implements IncomingRequest {
     }
 
     @Override
+    public void excludeFromRules() {
+        delegate.excludeFromRules();
+    }
+
+    @Override
     public void shedQuery() {
         delegate.shedQuery();
     }
