@@ -47,6 +47,15 @@ final class Placement {
         return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
     }
 
+    /** Returns the ranges in the current table and in the scheduled ones, in that order, without the empty ones. */
+    List<ReplicaRange> getCurrentAndScheduledRanges() {
+        return membership.getWriteTables().stream()
+                .dropWhile(table -> !table.equals(membership.getTable()))
+                .map(this::getRange)
+                .filter(range -> !range.isEmpty())
+                .toList();
+    }
+
     boolean isWriteReplica(RoutingKey routingKey) {
         List<FloodfillTable> writeTables = membership.getWriteTables();
         if (!writeTables.equals(tables)) {

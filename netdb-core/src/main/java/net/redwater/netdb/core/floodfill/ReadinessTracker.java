@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * until it has caught up. After an interruption, which is a pause or a disconnection, it still holds all that it has
  * confirmed, and lacks only what was saved without it. It then answers provisionally, which makes the reader ask all
  * other replicas. So a false or repeated isolation costs time, but never availability.
+ *
+ * <p>A scheduled range is read ahead, and its activation is handled like the end of an interruption. Otherwise newcomers
+ * would refuse a reader for the time by which its clock is ahead, and then for a whole catch-up.
  */
 final class ReadinessTracker {
     private static final long TICK_MILLIS = 500;
@@ -37,6 +40,9 @@ final class ReadinessTracker {
 
     /** Ranges that readers with a lagging table still ask for, and that publishers therefore still write to (R8). */
     private final List<FormerRange> formerRanges = new ArrayList<>();
+
+    /** The current and the scheduled ranges, for each of which a catch-up has started. */
+    private final List<ReplicaRange> acquiredRanges = new ArrayList<>();
 
     private final Counter catchUpCounter;
     private FloodfillTable table = FloodfillTable.EMPTY;
@@ -73,12 +79,14 @@ final class ReadinessTracker {
     Readiness getReadiness(RoutingKey routingKey, boolean holdsRecord) {
         // Datagrams that queued up during a pause may be handled before the overdue tick.
         detectPause();
-        if (!membership.isReadable() || !isInRecentRange(routingKey)) {
+        boolean established = isInRecentRange(routingKey);
+        if (!membership.isReadable()
+                || (!established && acquiredRanges.stream().noneMatch(acquired -> acquired.contains(routingKey)))) {
             return Readiness.NOT_READY;
         }
         boolean resumed = !interrupted
                 && (resumption == null || resumption.getReadiness(routingKey, holdsRecord, false) == Readiness.READY);
-        Readiness readiness = resumed ? Readiness.READY : Readiness.PROVISIONAL;
+        Readiness readiness = established && resumed ? Readiness.READY : Readiness.PROVISIONAL;
         for (CatchUp catchUp : catchUps) {
             readiness = readiness.limitTo(catchUp.getReadiness(routingKey, holdsRecord, interrupted));
         }
@@ -100,10 +108,10 @@ final class ReadinessTracker {
         tableReady = membership.isReady();
         if (refreshed && !table.equals(membership.getTable())) {
             // The tables in between are unknown, and the groups of the outdated one may have left permanently.
-            range = ReplicaRange.EMPTY;
+            acquiredRanges.clear();
         }
         if (membership.isReadable()) {
-            updateRange();
+            updateRanges();
         }
         if (!membership.isConnected()) {
             interrupted = true;
@@ -117,7 +125,7 @@ final class ReadinessTracker {
                 || formerRanges.stream().anyMatch(former -> former.range.contains(routingKey));
     }
 
-    private void updateRange() {
+    private void updateRanges() {
         FloodfillTable previousTable = table;
         ReplicaRange previousRange = range;
         table = membership.getTable();
@@ -126,41 +134,59 @@ final class ReadinessTracker {
             formerRanges.add(new FormerRange(
                     previousRange, environment.clock().getMonotonicMillis() + MembershipView.MAX_VIEW_LAG_MILLIS));
         }
-        if (previousRange.covers(range)) {
-            return;
+        // A range that was read ahead of its activation lacks the stores of publishers that learned of it later.
+        interrupted |= !previousRange.covers(range) && !acquiredRanges.stream().allMatch(previousRange::covers);
+        if (catchUps.size() >= MAX_CATCH_UP_COUNT) {
+            removeCatchUps(catchUp -> true);
+            acquiredRanges.clear();
         }
-        boolean overflowed = catchUps.size() >= MAX_CATCH_UP_COUNT;
-        if (previousRange.isEmpty() || overflowed) {
-            removeCatchUps(catchUp -> overflowed || catchUp.isFull());
+        List<ReplicaRange> neededRanges = placement.getCurrentAndScheduledRanges();
+        for (ReplicaRange neededRange : neededRanges) {
+            if (!isAcquired(neededRange)) {
+                acquireRange(neededRange, previousTable);
+            }
+        }
+        acquiredRanges.clear();
+        acquiredRanges.addAll(neededRanges);
+    }
+
+    private boolean isAcquired(ReplicaRange neededRange) {
+        return acquiredRanges.stream().anyMatch(acquired -> acquired.covers(neededRange));
+    }
+
+    private void acquireRange(ReplicaRange neededRange, FloodfillTable previousTable) {
+        if (acquiredRanges.isEmpty()) {
+            removeCatchUps(CatchUp::isFull);
             // Proves nothing yet, but moves the bulk of the data while the catch-up waits out one attempt.
             antiEntropy.reconcileWithPeers(0);
-            catchUps.add(startFullCatchUp());
+            catchUps.add(startFullCatchUp(neededRange));
         } else {
-            catchUps.add(startCatchUp(previousTable, previousRange));
+            catchUps.add(startCatchUp(neededRange, acquiredRanges.get(0), previousTable));
         }
+        acquiredRanges.add(neededRange);
     }
 
     private void startResumption() {
         catchUps.forEach(CatchUp::forgetFailures);
-        resumption = startFullCatchUp();
+        resumption = startFullCatchUp(range);
     }
 
-    private CatchUp startFullCatchUp() {
+    private CatchUp startFullCatchUp(ReplicaRange neededRange) {
         removeCatchUps(catchUp -> catchUp.equals(resumption));
         interrupted = false;
         formerRanges.clear();
         catchUpCounter.increment();
-        return startCatchUp(table, ReplicaRange.EMPTY);
+        return startCatchUp(neededRange, ReplicaRange.EMPTY, table);
     }
 
-    private CatchUp startCatchUp(FloodfillTable sourceTable, ReplicaRange trustedRange) {
+    private CatchUp startCatchUp(ReplicaRange neededRange, ReplicaRange trustedRange, FloodfillTable sourceTable) {
         // Members of the previous groups may be newcomers themselves, so all recent groups are read.
         Set<FloodfillTable> sourceTables = new LinkedHashSet<>();
         membership.getWriteTables().stream()
                 .takeWhile(writeTable -> !writeTable.equals(table))
                 .forEach(sourceTables::add);
         sourceTables.add(sourceTable);
-        return new CatchUp(environment, reconciler, placement, range, trustedRange, List.copyOf(sourceTables));
+        return new CatchUp(environment, reconciler, placement, neededRange, trustedRange, List.copyOf(sourceTables));
     }
 
     private void detectPause() {

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Environment;
@@ -93,6 +94,26 @@ class ExplorationRegressionTest {
         assertThat(reader.getNode().getMembership().isReady()).isFalse();
         assertThat(network.getRouter(30).publish(service, network.createRecord()))
                 .isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void newcomersAnswerAReaderWhoseClockActivatesThemEarly() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(3)
+                .parameters(new NetworkParameters(7, 80_000, 660_000, 3_600_000, 40_000, false))
+                .start();
+        ServiceIdentity service = network.createService();
+        network.getRouter(5).publish(service, network.createRecord());
+        Stream.generate(() -> network.addRouter(Reachability.PUBLIC, FloodfillMode.ON))
+                .limit(5)
+                .forEach(SimulatedRouter::start);
+        SimulatedRouter reader = network.addRouter(Reachability.FIREWALLED, FloodfillMode.OFF);
+        reader.setClockOffsetMillis(20_000);
+        reader.start();
+
+        network.runUntil(() -> reader.getNode().getMembership().getTable().size() == 8, 120_000);
+
+        assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Found.class);
     }
 
     @Test
