@@ -238,12 +238,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (verdict == ReadTally.Verdict.INCOMPLETE) {
             return false;
         }
-        confirmed = verdict == ReadTally.Verdict.CONFIRMED;
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
         rolledBack = seenVersion.stamp().isNewerThan(tally.getNewestStamp());
-        SignedRecord record = rolledBack
-                ? context.retainedRecords().findRecord(target.getKey(), seenVersion.stamp())
-                : tally.getNewestRecord();
+        confirmed = verdict == ReadTally.Verdict.CONFIRMED;
+        SignedRecord record = rolledBack ? findRetainedRecord(seenVersion.stamp()) : tally.getNewestRecord();
         if (record == null && seenVersion.isLive(context.environment().clock())) {
             return false; // An earlier lookup saw a store in progress, which a retry will find on more replicas.
         }
@@ -263,13 +261,18 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return true;
     }
 
+    /** The copy replaces only an older live record. Replicas that have none are no evidence that it is the newest. */
+    private @Nullable SignedRecord findRetainedRecord(VersionStamp stamp) {
+        return tally.hasLiveRecord() ? context.retainedRecords().findRecord(target.getKey(), stamp) : null;
+    }
+
     private OperationResult createResult(SignedRecord record) {
         if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
             return new OperationResult.NotFound(confirmed);
         }
         try {
             return new OperationResult.Found(
-                    record, BodyCodec.decode(context.environment().crypto(), target, record), confirmed);
+                    record, BodyCodec.decode(context.environment().crypto(), target, record), confirmed && !rolledBack);
         } catch (MalformedMessageException exception) {
             return new OperationResult.Rejected(RejectionReason.MALFORMED);
         }

@@ -191,7 +191,7 @@ final class ReadTally {
         return timedOut || findMissingStates(groups).stream().allMatch(state -> state.isSilent(false));
     }
 
-    private boolean hasLiveRecord() {
+    boolean hasLiveRecord() {
         return newestRecord != null
                 && VersionMemory.SeenVersion.of(newestRecord)
                         .isLive(context.environment().clock());
