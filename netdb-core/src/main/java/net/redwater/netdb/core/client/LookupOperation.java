@@ -73,6 +73,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     void start() {
+        context.retainedRecords().beginLookup(target.getKey());
         scheduler.start(startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
     }
 
@@ -272,7 +273,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
         try {
             return new OperationResult.Found(
-                    record, BodyCodec.decode(context.environment().crypto(), target, record), confirmed && !rolledBack);
+                    record, BodyCodec.decode(context.environment().crypto(), target, record), confirmed);
         } catch (MalformedMessageException exception) {
             return new OperationResult.Rejected(RejectionReason.MALFORMED);
         }
@@ -286,6 +287,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     public void finish(OperationResult result) {
         if (!finished) {
             finished = true;
+            context.retainedRecords().endLookup(target.getKey());
             proxyAttempts.recordResult(confirmed);
             scheduler.stop();
             saveTimer.cancel();

@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.client;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -8,26 +10,48 @@ import net.redwater.netdb.core.record.VersionStamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that one identity has accepted while few replicas held them. If their publisher and those replicas then
- * crash, promise 2 forbids the version that the others hold, and only this copy can satisfy promise 1. It is no cache
- * (R10): it is read after the replicas have answered, and changes no request.
+ * Records that one identity has accepted and that a read quorum may yet lack. Promise 2 then forbids the quorum's version,
+ * and only this copy can satisfy promise 1. It is no cache (R10): it is read after the replicas have answered, and changes
+ * no request.
  */
 final class RetainedRecords {
-    private static final int MAX_RECORD_COUNT = 32;
+    private static final int MAX_UNREPLICATED_COUNT = 32;
 
-    private final Map<RecordKey, SignedRecord> records = new BoundedMap<>(MAX_RECORD_COUNT);
+    /** Records that few replicas held. Those and the publisher may crash. */
+    private final Map<RecordKey, SignedRecord> unreplicatedRecords = new BoundedMap<>(MAX_UNREPLICATED_COUNT);
 
-    /** Retains the accepted {@code record} unless it is {@code replicated}, and discards any older one. */
+    /** Has an entry per key with lookups in progress, which bounds it. */
+    private final Map<RecordKey, PendingLookups> pendingLookups = new HashMap<>();
+
+    /** A slow lookup's answers predate what a faster one has accepted, and so may those of each of its retries. */
+    private static final class PendingLookups {
+        int count;
+
+        @Nullable
+        SignedRecord acceptedRecord;
+    }
+
+    void beginLookup(RecordKey key) {
+        pendingLookups.computeIfAbsent(key, unused -> new PendingLookups()).count++;
+    }
+
+    void endLookup(RecordKey key) {
+        pendingLookups.computeIfPresent(key, (unused, pending) -> --pending.count == 0 ? null : pending);
+    }
+
+    /** Retains the accepted {@code record} instead of any older one; if it is {@code replicated}, only for pending lookups. */
     void updateRecord(SignedRecord record, boolean replicated) {
-        records.remove(record.getKey());
+        Objects.requireNonNull(pendingLookups.get(record.getKey())).acceptedRecord = record;
+        unreplicatedRecords.remove(record.getKey());
         if (!replicated) {
-            records.put(record.getKey(), record);
+            unreplicatedRecords.put(record.getKey(), record);
         }
     }
 
     @Nullable
     SignedRecord findRecord(RecordKey key, VersionStamp stamp) {
-        SignedRecord record = records.get(key);
+        SignedRecord accepted = Objects.requireNonNull(pendingLookups.get(key)).acceptedRecord;
+        SignedRecord record = accepted != null ? accepted : unreplicatedRecords.get(key);
         return record != null && record.getStamp().equals(stamp) ? record : null;
     }
 }

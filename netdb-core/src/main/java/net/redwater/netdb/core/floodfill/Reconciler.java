@@ -31,7 +31,7 @@ final class Reconciler {
     enum Outcome {
         /** This floodfill durably holds everything that the peer held when the session began. */
         COMPLETE,
-        /** As {@code COMPLETE}, except for new keys for which the record store had no room. */
+        /** As {@code COMPLETE}, except for new keys for which the record store had no room, and records with invalid times. */
         PARTIAL,
         /** The peer was silent, or sent invalid data. */
         FAILED,
@@ -125,10 +125,14 @@ final class Reconciler {
             boolean skipped = store.getOccupancy() >= StorePricing.MAX_RECONCILED_OCCUPANCY
                     && store.findRecord(routingKey) == null;
             if (skipped) {
-                keysSkipped = true;
-                skipListener.accept(routingKey);
+                skipKey(routingKey);
             }
             return skipped;
+        }
+
+        private void skipKey(RoutingKey routingKey) {
+            keysSkipped = true;
+            skipListener.accept(routingKey);
         }
 
         private void sendRequest(byte[] payload, Consumer<ByteReader> attachmentHandler) {
@@ -190,8 +194,12 @@ final class Reconciler {
                 records.put(
                         version.routingKey(), admission.admitReplicated(version.routingKey(), version.stamp(), bytes));
             } catch (InvalidRecordException exception) {
-                // A record's retention may end between the listing and the fetch.
-                if (exception.getReason() != RejectionReason.EXPIRED && bytes.length > 0) {
+                RejectionReason reason = exception.getReason();
+                if (reason == RejectionReason.FUTURE_DATED || reason == RejectionReason.LIFETIME_TOO_LONG) {
+                    // An honest peer may have admitted it with another clock or an earlier network file.
+                    skipKey(version.routingKey());
+                } else if (reason != RejectionReason.EXPIRED && bytes.length > 0) {
+                    // An expired or absent record is no fault: its retention may have ended since the listing.
                     throw exception;
                 }
             }

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -89,6 +90,28 @@ class ClientTest {
                 .isInstanceOfSatisfying(
                         OperationResult.Found.class,
                         found -> assertThat(found.record().getStamp()).isEqualTo(newer.getStamp()));
+    }
+
+    @Test
+    void slowLookupReturnsTheVersionThatAConcurrentOneHasAccepted() {
+        SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
+        fixture.publish(2);
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+        List<IncomingRequest> delayedRequests = new ArrayList<>();
+        closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(15);
+        closest.forEach(router -> router.handlerOverrides.clear());
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(100);
+        assertThat(results).hasSize(1);
+
+        serveEverywhere(older);
+        delayedRequests.forEach(closest.get(0).handlerOverrides.get(RequestType.LOOKUP)::handleRequest);
+        fixture.advanceTime(10_000);
+
+        assertThat(results.get(1)).isInstanceOf(OperationResult.Found.class).isEqualTo(results.get(0));
     }
 
     @Test

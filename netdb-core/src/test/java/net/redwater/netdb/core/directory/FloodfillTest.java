@@ -136,6 +136,26 @@ class FloodfillTest {
     }
 
     @Test
+    void recordThatOnlyItsPeersAcceptBlocksNoOtherKey() {
+        SignedRecord future =
+                new TestRecords("fast clock").signAt(nowMillis + TestRecords.PARAMETERS.maxClockSkewMillis());
+        RoutingKey futureKey = fixture.definition.getRoutingKey(fixture.records.crypto, future.getKey(), 0);
+        DirectoryFixture.Router replica = fixture.getClosest().stream()
+                .filter(router -> fixture.table.getReplicas(futureKey).closest().contains(router.contact))
+                .findFirst()
+                .orElseThrow();
+        assertThat(fixture.store(replica, futureKey, future)).isEqualTo(new DirectoryReply.Stored());
+        fixture.advanceTime(200);
+        replica.host.getStorage().getDurableEntries(Storage.Table.RECORDS).clear();
+        replica.host.setClockOffsetMillis(-20_000);
+
+        replica.restart();
+        fixture.advanceTime(3500);
+
+        assertThat(fixture.query(replica)).isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, false));
+    }
+
+    @Test
     void newReplicaReadsFromTheFormerGroups() {
         store(record);
         fixture.advanceTime(200);
