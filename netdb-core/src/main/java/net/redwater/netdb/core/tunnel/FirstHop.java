@@ -11,6 +11,9 @@ final class FirstHop {
     /** Later relays fail too, so a hop is down only after several failures without a verified tunnel in between. */
     private static final int DOWN_SCORE = 6;
 
+    /** A late build scores 1. */
+    private static final int MISSED_PROBE_SCORE = 3;
+
     private static final long MIN_RETRY_INTERVAL_MILLIS = 1_000;
     private static final int CONFIRMED_FAILURES_TO_REPLACE = 4;
     private static final long MIN_DOWNTIME_TO_REPLACE_MILLIS = 60_000;
@@ -18,7 +21,8 @@ final class FirstHop {
     private final Contact contact;
     private final int sampleSize;
     private boolean unresponsive;
-    private int failureScore;
+    private long lateBuildCount;
+    private long missedProbeCount;
     private int confirmedFailureCount;
     private long lastAttemptMillis = NEVER;
     private long lastAcknowledgmentMillis = NEVER;
@@ -29,17 +33,11 @@ final class FirstHop {
     /** Kinds of evidence against a first hop. */
     enum Failure {
         /** It did not acknowledge a build request. */
-        UNRESPONSIVE(0),
+        UNRESPONSIVE,
         /** A build through it did not complete in time. */
-        FAILED_BUILD(1),
+        FAILED_BUILD,
         /** A tunnel through it missed a probe. */
-        FAILED_PROBE(3);
-
-        private final int score;
-
-        Failure(int score) {
-            this.score = score;
-        }
+        FAILED_PROBE
     }
 
     /** {@code sampleSize} is the {@link RelaySelector#getSampleSize} from which {@code contact} was drawn. */
@@ -70,7 +68,7 @@ final class FirstHop {
     }
 
     boolean isDown() {
-        return unresponsive || failureScore >= DOWN_SCORE;
+        return unresponsive || lateBuildCount + MISSED_PROBE_SCORE * missedProbeCount >= DOWN_SCORE;
     }
 
     boolean isResponsive() {
@@ -83,7 +81,7 @@ final class FirstHop {
 
     /** Returns whether new tunnels must pass a full-size probe, since a hop may forward builds but discard cells. */
     boolean needsVerification() {
-        return failureScore > 0;
+        return missedProbeCount > 0;
     }
 
     boolean isRetryDue(long nowMillis) {
@@ -111,13 +109,15 @@ final class FirstHop {
         lastAttemptMillis = nowMillis;
     }
 
+    /** A completed build, even a late one, shows that the hop forwards builds. Only a probe shows that it forwards cells. */
     void recordBuild(long nowMillis) {
+        lateBuildCount = 0;
         lastBuildMillis = nowMillis;
         unresponsive = false;
     }
 
     void recordVerification() {
-        failureScore = 0;
+        missedProbeCount = 0;
     }
 
     /**
@@ -133,6 +133,7 @@ final class FirstHop {
         }
         lastFailureMillis = nowMillis;
         unresponsive |= failure == Failure.UNRESPONSIVE;
-        failureScore = Math.min(DOWN_SCORE, failureScore + failure.score);
+        lateBuildCount += failure == Failure.FAILED_BUILD ? 1 : 0;
+        missedProbeCount += failure == Failure.FAILED_PROBE ? 1 : 0;
     }
 }

@@ -35,6 +35,8 @@ final class FloodfillSurvey {
 
     private static final long MAX_INTERVAL_MILLIS = 10_000;
 
+    private static final int CONFIRMATION_PING_COUNT = 4;
+
     /** Overloaded floodfills are silent too, so surveys have a budget. */
     private static final int MAX_SURVEY_BURST = 3;
 
@@ -51,7 +53,10 @@ final class FloodfillSurvey {
 
     private final RoundTripEstimator roundTrip = new RoundTripEstimator(MAX_TIMEOUT_MILLIS);
     private List<Contact> surveyed = List.of();
+
+    /** Empty unless the last survey found an outage. */
     private Set<Contact> silent = Set.of();
+
     private long pingCount;
     private boolean pingScheduled;
     private boolean surveying;
@@ -77,7 +82,7 @@ final class FloodfillSurvey {
 
     /** Returns whether more than a quarter of the floodfills in the last survey were silent. */
     boolean hasFoundOutage() {
-        return 4 * silent.size() > surveyed.size();
+        return !silent.isEmpty();
     }
 
     boolean isSurveying() {
@@ -92,7 +97,7 @@ final class FloodfillSurvey {
     }
 
     /**
-     * Returns every other floodfill that the last survey did not find silent. Last relays are drawn from these, because
+     * Returns every other floodfill that is not known to be part of an outage. Last relays are drawn from these, because
      * a responder could narrow the origin down to the routers that have pinged it (R11).
      */
     List<Contact> getCandidates() {
@@ -124,7 +129,21 @@ final class FloodfillSurvey {
             if (silentTargets.isEmpty()) {
                 roundTrip.addSample(environment.clock().getMonotonicMillis() - startMillis);
             }
-            if (targets.stream().anyMatch(target -> silentTargets.contains(target) != silent.contains(target))) {
+            if (hasFoundOutage()) {
+                if (targets.stream().anyMatch(target -> silentTargets.contains(target) != silent.contains(target))) {
+                    startSurvey();
+                }
+            } else if (!silentTargets.isEmpty()) {
+                confirmSilence();
+            }
+        });
+    }
+
+    /** A few floodfills are always down or slow, so a survey starts only if half of a small sample is silent too. */
+    private void confirmSilence() {
+        List<Contact> targets = selectFloodfills(CONFIRMATION_PING_COUNT);
+        sendPings(targets, silentTargets -> {
+            if (2 * silentTargets.size() >= targets.size()) {
                 startSurvey();
             }
         });
@@ -139,7 +158,7 @@ final class FloodfillSurvey {
         sendPings(targets, silentTargets -> {
             surveying = false;
             surveyed = targets;
-            silent = silentTargets;
+            silent = 4 * silentTargets.size() > targets.size() ? silentTargets : Set.of();
             if (hasFoundOutage()) {
                 outageListener.run();
             }

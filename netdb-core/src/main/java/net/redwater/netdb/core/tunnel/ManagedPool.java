@@ -245,7 +245,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                             .thenComparing(this::isDueForReplacement)
                             .thenComparing(tunnel -> !isOnlyAlternative(tunnel))
                             .thenComparing(tunnel -> tunnel.getPath().fallback())
-                            .thenComparing(OriginTunnel::getExpiryMillis, Comparator.reverseOrder()));
+                            .thenComparing(OriginTunnel::getCreationMillis));
             tunnels.remove(surplus);
             retireTunnel(surplus);
         }

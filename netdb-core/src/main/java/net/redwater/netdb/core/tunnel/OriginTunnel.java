@@ -30,6 +30,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private final TunnelMonitor monitor;
     private final Reassembler reassembler = new Reassembler(SealedRequest.MAX_RESPONSE_BYTES);
     private final Map<Integer, PendingRequest> pendingRequests = new HashMap<>();
+    private final long creationMillis;
     private final long expiryMillis;
     private int lastSequence;
     private int lastMessageId;
@@ -73,7 +74,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         this.path = path;
         this.cipher = cipher;
         this.listener = listener;
-        expiryMillis = context.getNowMillis()
+        creationMillis = context.getNowMillis();
+        expiryMillis = creationMillis
                 + listener.getKind()
                         .generateLifetimeMillis(context.environment().random());
         link = linkFactory.apply(this);
@@ -157,6 +159,10 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     TunnelHealth getHealth() {
         return monitor.getHealth();
+    }
+
+    long getCreationMillis() {
+        return creationMillis;
     }
 
     /** Returns the monotonic time from which the pool should replace this tunnel. */
