@@ -7,7 +7,6 @@ import java.util.Optional;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +20,8 @@ final class AttemptScheduler {
     private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 24;
 
-    /** The delays grow, and add up to about 7.3 s. */
-    private static final int MAX_DEFERRAL_COUNT = 40;
-
-    /** Moving to each other tunnel of a pool costs no retry budget. */
-    private static final int FREE_RELAY_REFUSAL_COUNT = 3;
+    /** Relays shed all work at half this lag, so beyond it this router's own operations are the cause. */
+    private static final long MAX_ATTEMPT_LAG_MILLIS = 250;
 
     private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
@@ -67,8 +63,8 @@ final class AttemptScheduler {
     private boolean waitingForTunnel;
     private boolean stopped;
     private int responseCount;
-    private int deferralCount;
-    private int relayRefusalCount;
+    private boolean overloadSeen;
+    private boolean retryAcquired;
 
     AttemptScheduler(ClientContext context, Operation operation) {
         this.context = context;
@@ -105,7 +101,7 @@ final class AttemptScheduler {
 
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
-        if (relayRefusalCount > 0) {
+        if (overloadSeen) {
             return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
         }
         String message;
@@ -127,7 +123,10 @@ final class AttemptScheduler {
             return;
         }
         if (context.environment().scheduler().isOverloaded()) {
-            deferAttempt();
+            recordOverload();
+        }
+        if (context.environment().scheduler().getLagMillis() > MAX_ATTEMPT_LAG_MILLIS) {
+            scheduleAttempt(context.environment().random().nextLong(RETRY_DELAY_MILLIS));
             return;
         }
         Tunnel tunnel = operation.isTableUsable() ? selectTunnel() : null;
@@ -136,10 +135,11 @@ final class AttemptScheduler {
             scheduleAttempt(POLL_INTERVAL_MILLIS);
             return;
         }
-        if (!sentAttempts.isEmpty() && !context.retryBudget().acquireFurtherAttempt()) {
+        if (!sentAttempts.isEmpty() && !retryAcquired && !context.retryBudget().acquireRetry()) {
             scheduleAttempt(RETRY_DELAY_MILLIS);
             return;
         }
+        retryAcquired = false;
         Attempt attempt = new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis());
         SentAttempt sent = new SentAttempt(tunnel, context.getMonotonicMillis());
         sentAttempts.add(sent);
@@ -155,51 +155,33 @@ final class AttemptScheduler {
         sent.request = tunnel.send(request, response -> {
             sent.answered = true;
             if (response.relayBusy()) {
-                handleRelayRefusal();
+                recordOverload();
+                scheduleRetry(0);
             } else {
                 handleResponse(attempt, request, response);
             }
         });
     }
 
-    /** Waits for this router's thread to catch up. If it does not, an operation that has sent nothing is shed. */
-    private void deferAttempt() {
-        context.retryBudget().recordLag();
-        if (++deferralCount > MAX_DEFERRAL_COUNT && sentAttempts.isEmpty()) {
-            operation.finish(new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS));
-        } else {
-            scheduleAttempt(context.environment()
-                    .random()
-                    .nextLong(Math.min(deferralCount * Scheduler.MAX_LAG_MILLIS, RETRY_DELAY_MILLIS)));
-        }
-    }
-
     private void handleResponse(Attempt attempt, Request request, Response response) {
         responseCount++;
         long minDelayMillis = operation.handleResponse(attempt, request, response);
-        if (!stopped) {
-            operation
-                    .findOverloadResult()
-                    .ifPresentOrElse(
-                            result -> retryWithinBudget(minDelayMillis, result), () -> scheduleRetry(minDelayMillis));
+        if (stopped) {
+            context.retryBudget().recordSuccess();
+            return;
         }
-    }
-
-    private void handleRelayRefusal() {
-        if (++relayRefusalCount <= FREE_RELAY_REFUSAL_COUNT) {
-            scheduleRetry(0);
+        Optional<OperationResult> busyResult = operation.findOverloadResult();
+        retryAcquired = busyResult.isPresent() && context.retryBudget().acquireRetryAfterBusy();
+        if (busyResult.isPresent() && !retryAcquired) {
+            operation.finish(busyResult.get());
         } else {
-            // The pool replaces tunnels that keep refusing, so waiting is worthwhile even without budget.
-            scheduleRetry(BUSY_RETRY_AFTER_MILLIS * (context.retryBudget().acquireRetry() ? 1 : 3) / 2);
-        }
-    }
-
-    private void retryWithinBudget(long minDelayMillis, OperationResult busyResult) {
-        if (context.retryBudget().acquireRetry()) {
             scheduleRetry(minDelayMillis);
-        } else {
-            operation.finish(busyResult);
         }
+    }
+
+    private void recordOverload() {
+        overloadSeen = true;
+        context.retryBudget().recordOverload();
     }
 
     /** Returns whether a new tunnel is worth trying at once, instead of awaiting the latest attempt. */

@@ -3,20 +3,29 @@ package net.redwater.netdb.core.client;
 import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.runtime.Clock;
 
-/** Limits the retries with which one identity answers overload to a fraction of its operations. */
+/**
+ * Limits one identity's hedges and retries while there is evidence of overload. Successes earn most of the budget, so
+ * retries become rarer as more operations fail, and a backlog drains once they succeed again. Without such evidence
+ * there is no limit, because retries are then what overcomes crashed and hostile routers.
+ */
 final class RetryBudget {
-    private static final double MAX_RETRY_COUNT = 10;
+    private static final double BURST_RETRY_COUNT = 3;
+
+    /** These retries wait for {@code retry_after}, and an operation ends if it gets none. */
+    private static final double BURST_BUSY_RETRY_COUNT = 10;
+
     private static final double RETRIES_PER_OPERATION = 0.1;
+    private static final double RETRIES_PER_SUCCESS = 0.6;
 
     /** Lets an identity that rarely asks, such as a service, always retry. */
     private static final double RETRIES_PER_MILLI = 1.0 / 5000;
 
     /** Longer than an operation, so that the backlog of one overload cannot start the next. */
-    private static final long LAG_RETENTION_MILLIS = 30_000;
+    private static final long OVERLOAD_RETENTION_MILLIS = 30_000;
 
     private final Clock clock;
     private final LeakyBucket recentRetries;
-    private long restrictedUntilMillis = Long.MIN_VALUE;
+    private long limitedUntilMillis = Long.MIN_VALUE;
 
     RetryBudget(Clock clock) {
         this.clock = clock;
@@ -27,20 +36,23 @@ final class RetryBudget {
         recentRetries.addAmount(-RETRIES_PER_OPERATION, clock.getMonotonicMillis());
     }
 
-    /** Records that this router's thread is behind with its work. */
-    void recordLag() {
-        restrictedUntilMillis = clock.getMonotonicMillis() + LAG_RETENTION_MILLIS;
+    void recordSuccess() {
+        recentRetries.addAmount(-RETRIES_PER_SUCCESS, clock.getMonotonicMillis());
     }
 
-    /**
-     * Returns whether an operation may send an attempt other than its first. That is free unless the thread was recently
-     * behind: if its peers are saturated too, they are silent instead of BUSY, and hedges would keep them so.
-     */
-    boolean acquireFurtherAttempt() {
-        return clock.getMonotonicMillis() >= restrictedUntilMillis || acquireRetry();
+    /** Records that this router's thread or a relay is overloaded. */
+    void recordOverload() {
+        limitedUntilMillis = clock.getMonotonicMillis() + OVERLOAD_RETENTION_MILLIS;
     }
 
+    /** Returns whether an operation may ask overloaded replicas again. */
+    boolean acquireRetryAfterBusy() {
+        return recentRetries.addWithinCapacity(1, BURST_BUSY_RETRY_COUNT, clock.getMonotonicMillis());
+    }
+
+    /** Returns whether an operation may send an attempt other than its first. Unlimited ones are counted too. */
     boolean acquireRetry() {
-        return recentRetries.addWithinCapacity(1, MAX_RETRY_COUNT, clock.getMonotonicMillis());
+        long nowMillis = clock.getMonotonicMillis();
+        return recentRetries.addWithinCapacity(1, BURST_RETRY_COUNT, nowMillis) || nowMillis >= limitedUntilMillis;
     }
 }

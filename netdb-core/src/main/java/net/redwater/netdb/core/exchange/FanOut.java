@@ -207,9 +207,7 @@ final class FanOut implements Cancellable {
     private void sendQuery(int targetIndex, long nowMillis) {
         SentQuery previousQuery = queries[targetIndex];
         if (previousQuery != null) {
-            // The query to an overloaded target was probably shed and not lost. But uploads are repaired by
-            // retransmission.
-            if (relayFlow == null || uploads != null || findRetryAfterMillis(previousQuery) == null) {
+            if (mayRetransmit(previousQuery)) {
                 chargeQuery(previousQuery);
                 dispatcher.retransmitQuery(previousQuery);
             }
@@ -225,6 +223,17 @@ final class FanOut implements Cancellable {
         pullDeferred |= mayDeferPull() && findRetryAfterMillis(query) != null;
         chargeQuery(query);
         dispatcher.sendQuery(query);
+    }
+
+    /** Direct requests need every chance, and uploads are repaired by retransmission, so only relayed reads are limited. */
+    private boolean mayRetransmit(SentQuery query) {
+        if (relayFlow == null || uploads != null) {
+            return true;
+        }
+        // The query to an overloaded target was probably shed and not lost. A retry must still establish silence (R6).
+        return findRetryAfterMillis(query) == null
+                && (plan.spareMask() == 0
+                        || dispatcher.getRetransmissionBudget().acquireRetransmission());
     }
 
     /** An origin that asks for several attachments, or sets no rules, needs them even without a quorum. */

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.HashMap;
 import java.util.Map;
+import net.redwater.netdb.core.overload.RetransmissionBudget;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -13,6 +14,7 @@ final class FanOutDispatcher {
     private final Map<Integer, SentQuery> queriesById = new HashMap<>();
     private final ReplyDelayEstimator delayEstimator = new ReplyDelayEstimator();
     private final BusyTargets busyTargets = new BusyTargets();
+    private final RetransmissionBudget retransmissionBudget = new RetransmissionBudget();
     private final Counter sentQueries;
     private final Counter retransmittedQueries;
 
@@ -31,6 +33,10 @@ final class FanOutDispatcher {
         return busyTargets;
     }
 
+    RetransmissionBudget getRetransmissionBudget() {
+        return retransmissionBudget;
+    }
+
     int generateQueryId() {
         int queryId;
         do {
@@ -43,6 +49,7 @@ final class FanOutDispatcher {
     void sendQuery(SentQuery query) {
         queriesById.put(query.getQueryId(), query);
         sentQueries.increment();
+        retransmissionBudget.recordTransmission();
         environment.transport().send(query.endpoint(), query.datagram().encode());
     }
 

@@ -64,13 +64,6 @@ final class HandshakeQueue {
         return accepted;
     }
 
-    /** Makes sure that a timer runs soon, because the scheduler measures its lag only then. */
-    void refreshLag() {
-        if (!yielding) {
-            yieldToHost();
-        }
-    }
-
     private void yieldToHost() {
         yielding = true;
         long yieldedAtMillis = getNowMillis();

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -18,13 +17,13 @@ public final class LoadControl {
 
     private static final int MIN_RETRY_AFTER_MILLIS = 500;
     private static final int MAX_RETRY_AFTER_MILLIS = 2500;
-    private static final long MAX_HANDSHAKE_LAG_MILLIS = 5 * Scheduler.MAX_LAG_MILLIS;
 
     private final Environment environment;
     private final boolean portsIgnored;
     private final Predicate<Endpoint> isFloodfill;
     private final Uplink uplink;
     private final HandshakeQueue handshakes;
+    private final ProcessorAdmission processorAdmission;
     private final Map<TrafficClass, Share> shares = new EnumMap<>(TrafficClass.class);
 
     /** Limits the transport of {@code hostEnvironment}. The router must send through {@link #getTransport} only. */
@@ -38,6 +37,7 @@ public final class LoadControl {
         // In a network without prefix rules all routers may share one address.
         portsIgnored = parameters.addressPrefixRules();
         uplink = new Uplink(hostEnvironment, bandwidthBytesPerSecond);
+        processorAdmission = new ProcessorAdmission(hostEnvironment);
         handshakes = new HandshakeQueue(hostEnvironment, portsIgnored);
     }
 
@@ -84,6 +84,11 @@ public final class LoadControl {
                 : trafficClass;
     }
 
+    /** Returns whether the processor has time to relay a request or to join a tunnel. Origins have other relays. */
+    public boolean admitRelayedWork() {
+        return processorAdmission.admitWork();
+    }
+
     /** Returns the {@code retry_after} of a refusal, which grows with the rate of refusals. */
     public int getRetryAfterMillis() {
         double pressure = Math.min(1, getShare(TrafficClass.REFUSAL).getPressure());
@@ -95,11 +100,6 @@ public final class LoadControl {
      * if the processor is overloaded.
      */
     public boolean submitHandshake(Endpoint source, Runnable task) {
-        // The queue bounds only this router's own backlog, but the thread may be behind for other reasons.
-        if (environment.scheduler().getLagMillis() > MAX_HANDSHAKE_LAG_MILLIS && !isFloodfill.test(source)) {
-            handshakes.refreshLag();
-            return false;
-        }
         if (handshakes.acquireInlineSlot()) {
             task.run();
             return true;

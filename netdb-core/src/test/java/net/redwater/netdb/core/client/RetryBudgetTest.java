@@ -20,20 +20,40 @@ class RetryBudgetTest {
     });
 
     @Test
-    void furtherAttemptsCostTokensOnlyForThirtySecondsAfterLag() {
+    void retriesAreLimitedOnlyForThirtySecondsAfterOverload() {
         assertThat(countAdmittedAttempts(100)).isEqualTo(100);
-        budget.recordLag();
-        assertThat(countAdmittedAttempts(100)).isEqualTo(10);
+        budget.recordOverload();
+        assertThat(countAdmittedAttempts(100)).isZero();
         nowMillis = 11_000;
         assertThat(countAdmittedAttempts(100)).isEqualTo(2);
         nowMillis = 30_000;
         assertThat(countAdmittedAttempts(100)).isEqualTo(100);
     }
 
+    @Test
+    void failingOperationsEarnFewerRetriesThanSuccessfulOnes() {
+        budget.recordOverload();
+        assertThat(countAdmittedAttempts(100)).isEqualTo(3);
+        assertThat(countRetriesOfHundredOperations(false)).isBetween(9, 10);
+        assertThat(countRetriesOfHundredOperations(true)).isBetween(69, 71);
+    }
+
+    private int countRetriesOfHundredOperations(boolean successful) {
+        int retryCount = 0;
+        for (int index = 0; index < 100; index++) {
+            budget.recordOperation();
+            if (successful) {
+                budget.recordSuccess();
+            }
+            retryCount += countAdmittedAttempts(5);
+        }
+        return retryCount;
+    }
+
     private int countAdmittedAttempts(int attemptCount) {
         int admittedCount = 0;
         for (int index = 0; index < attemptCount; index++) {
-            admittedCount += budget.acquireFurtherAttempt() ? 1 : 0;
+            admittedCount += budget.acquireRetry() ? 1 : 0;
         }
         return admittedCount;
     }

@@ -10,7 +10,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 /** One router's links, including those in their handshake. Their owners bound their number. */
 public final class LinkTable {
     private final Environment environment;
-    private final RetransmissionBudget retransmissionBudget;
+    private final RetransmissionLimits retransmissionLimits;
     private final Map<LinkId, Receiver> receivers = new HashMap<>();
 
     /** The state machine that currently owns a link. */
@@ -21,7 +21,7 @@ public final class LinkTable {
 
     public LinkTable(Environment environment) {
         this.environment = environment;
-        retransmissionBudget = new RetransmissionBudget(environment.metrics());
+        retransmissionLimits = new RetransmissionLimits(environment.metrics());
     }
 
     /** Passes {@code datagram} to its link, and returns false if there is no such link. */
@@ -53,7 +53,7 @@ public final class LinkTable {
         return environment;
     }
 
-    RetransmissionBudget getRetransmissionBudget() {
-        return retransmissionBudget;
+    RetransmissionLimits getRetransmissionLimits() {
+        return retransmissionLimits;
     }
 }

@@ -11,7 +11,7 @@ final class RetransmissionQueue {
     private static final int MAX_ENTRIES = ReceiveWindow.SIZE;
 
     private final Environment environment;
-    private final RetransmissionBudget budget;
+    private final RetransmissionLimits limits;
     private final Endpoint peer;
     private final RoundTripEstimator roundTrip;
     private final DeadlineTimer timer;
@@ -35,7 +35,7 @@ final class RetransmissionQueue {
 
     RetransmissionQueue(LinkTable table, Endpoint peer, RoundTripEstimator roundTrip) {
         environment = table.getEnvironment();
-        budget = table.getRetransmissionBudget();
+        limits = table.getRetransmissionLimits();
         this.peer = peer;
         this.roundTrip = roundTrip;
         timer = new DeadlineTimer(environment, this::retransmitOverdueEntries);
@@ -43,7 +43,7 @@ final class RetransmissionQueue {
 
     void sendDatagram(int sequence, byte[] datagram) {
         environment.transport().send(peer, datagram);
-        if (entries.size() < MAX_ENTRIES && budget.acquireBuffer()) {
+        if (entries.size() < MAX_ENTRIES && limits.acquireBuffer()) {
             entries.add(new Entry(sequence, datagram, environment.clock().getMonotonicMillis()));
             updateTimer();
         }
@@ -57,15 +57,17 @@ final class RetransmissionQueue {
                         entry, nowMillis - Math.min(acknowledgment.delayMillis(), AcknowledgmentDelay.MAX_MILLIS));
             }
             if (acknowledgment.coversSequence(entry.sequence)) {
+                limits.recordAcknowledgment(
+                        entry.transmissionCount > 1 && nowMillis - entry.lastSentMillis < roundTrip.getMeanMillis());
                 iterator.remove();
-                budget.releaseBuffers(1);
+                limits.releaseBuffers(1);
             }
         }
         updateTimer();
     }
 
     void close() {
-        budget.releaseBuffers(entries.size());
+        limits.releaseBuffers(entries.size());
         entries.clear();
         timer.cancel();
     }
@@ -91,12 +93,12 @@ final class RetransmissionQueue {
             }
             if (entry.transmissionCount == Link.MAX_TRANSMISSIONS) {
                 iterator.remove();
-                budget.releaseBuffers(1);
+                limits.releaseBuffers(1);
                 continue;
             }
             entry.transmissionCount++;
             entry.lastSentMillis = nowMillis;
-            if (budget.acquireRetransmission()) {
+            if (limits.acquireRetransmission()) {
                 environment.transport().send(peer, entry.datagram);
             }
         }
@@ -112,8 +114,9 @@ final class RetransmissionQueue {
     }
 
     private long getDeadlineMillis(Entry entry) {
-        long timeoutMillis =
-                roundTrip.getUpperBoundMillis() + AcknowledgmentDelay.getPeerMillis(roundTrip.getMeanMillis());
+        long timeoutMillis = roundTrip.getUpperBoundMillis()
+                + limits.getMarginMillis()
+                + AcknowledgmentDelay.getPeerMillis(roundTrip.getMeanMillis());
         return entry.lastSentMillis + timeoutMillis * entry.transmissionCount;
     }
 }

@@ -58,7 +58,7 @@ public final class RelayService {
                 .metrics()
                 .getCounter("relay_builds_refused", "Build requests dropped as replayed, mistimed or over capacity.");
         refusedCellCounter =
-                environment.metrics().getCounter("relay_cells_refused", "Cells refused for lack of bandwidth.");
+                environment.metrics().getCounter("relay_cells_refused", "Cells refused for lack of bandwidth or time.");
     }
 
     /** Handles a request for a link that does not exist yet, or throws {@link MalformedMessageException}. */
@@ -81,7 +81,8 @@ public final class RelayService {
         }
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
         if (!tunnels.canAdmit(inbound.getPeer())
-                || exchange.getLoadControl().getShare(TrafficClass.RELAY).isFull()) {
+                || exchange.getLoadControl().getShare(TrafficClass.RELAY).isFull()
+                || !exchange.getLoadControl().admitRelayedWork()) {
             refusedCounter.increment();
             inbound.refuseRequest();
             return;
@@ -112,10 +113,13 @@ public final class RelayService {
         return exchange.getLoadControl().createFlow(TrafficClass.RELAY, ++flowCount, previousHop);
     }
 
-    /** Returns whether a forward cell gets bandwidth, for itself and for what it causes. */
+    /** Returns whether a forward cell gets time and bandwidth, for itself and for what it causes. */
     boolean admitCell(Flow flow, int bodyBytes) {
+        // A full-size cell may be a probe, whose refusal would cost more, a rebuild, than relaying it does.
+        boolean hasTime = bodyBytes == CellSizes.MAX_BODY_BYTES
+                || exchange.getLoadControl().admitRelayedWork();
         // Large cells carry stores, which cost more than lookups and can wait.
-        boolean admitted = flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
+        boolean admitted = hasTime && flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
         if (!admitted) {
             refusedCellCounter.increment();
         }

@@ -1,0 +1,51 @@
+package net.redwater.netdb.core.overload;
+
+import net.redwater.netdb.core.runtime.Environment;
+
+/**
+ * Sheds relayed work while this router's thread has a standing queue, but not after a short stall such as a garbage
+ * collection.
+ *
+ * <p>Work that is only queued looks lost to its origin, whose retries would keep the queue from draining. So shedding
+ * begins while the delay is far below every timeout; see journal/processor-overload.md.
+ */
+final class ProcessorAdmission {
+    static final long TARGET_LAG_MILLIS = 20;
+
+    /** The lag from which all relayed work is refused. */
+    static final long MAX_LAG_MILLIS = 120;
+
+    /** How long the lag must stay above the target. */
+    static final long STANDING_MILLIS = 200;
+
+    /** Two late samples that are further apart may be two stalls. */
+    private static final long MAX_SAMPLE_GAP_MILLIS = 1000;
+
+    private final Environment environment;
+    private long firstLateMillis;
+    private long lastLateMillis = Long.MIN_VALUE;
+
+    ProcessorAdmission(Environment environment) {
+        this.environment = environment;
+    }
+
+    /** Returns true with a probability that falls linearly from the target lag to the maximum. */
+    boolean admitWork() {
+        long excessMillis = sampleStandingLagMillis() - TARGET_LAG_MILLIS;
+        return excessMillis <= 0 || environment.random().nextLong(MAX_LAG_MILLIS - TARGET_LAG_MILLIS) >= excessMillis;
+    }
+
+    private long sampleStandingLagMillis() {
+        long lagMillis = environment.scheduler().getLagMillis();
+        if (lagMillis <= TARGET_LAG_MILLIS) {
+            lastLateMillis = Long.MIN_VALUE;
+            return 0;
+        }
+        long nowMillis = environment.clock().getMonotonicMillis();
+        if (lastLateMillis < nowMillis - MAX_SAMPLE_GAP_MILLIS) {
+            firstLateMillis = nowMillis;
+        }
+        lastLateMillis = nowMillis;
+        return nowMillis - firstLateMillis >= STANDING_MILLIS ? lagMillis : 0;
+    }
+}
