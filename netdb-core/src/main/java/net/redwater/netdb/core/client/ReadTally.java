@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -31,8 +32,8 @@ final class ReadTally {
     private final ClientContext context;
     private final RecordKey key;
     private final ReplicaStates states;
+    private final List<Attempt> answeredAttempts = new ArrayList<>(2);
     private @Nullable SignedRecord newestRecord;
-    private int responseCount;
 
     ReadTally(ClientContext context, RecordKey key, ReplicaStates states) {
         this.context = context;
@@ -51,7 +52,7 @@ final class ReadTally {
     }
 
     void recordResponse(Attempt attempt, Request request, Response response) {
-        responseCount++;
+        answeredAttempts.add(attempt);
         states.recordResponse(attempt, request, response);
         int attachmentCount = 0;
         for (Response.Reply reply : response.replies()) {
@@ -84,7 +85,7 @@ final class ReadTally {
         } catch (InvalidRecordException exception) {
             return false;
         }
-        responseCount++;
+        answeredAttempts.add(attempt);
         answers.forEach((replica, answer) -> states.getState(replica).recordReply(attempt, answer));
         return true;
     }
@@ -106,7 +107,7 @@ final class ReadTally {
     }
 
     Verdict getVerdict(ReplicaGroups groups, boolean timedOut) {
-        boolean retried = responseCount >= 2;
+        boolean retried = answeredAttempts.size() >= 2;
         if (!timedOut) {
             for (Contact member : retried && canRelyOnSeniors(groups) ? groups.senior() : groups.getMembers()) {
                 // A quorum may lack a version that was saved unconfirmed, so every claim gets one chance.
@@ -117,7 +118,7 @@ final class ReadTally {
         }
         MembershipView membership = context.membership();
         // The groups of an outdated table may have been replaced, so what they lack may exist.
-        if (!membership.isReady() && !(reachesClosestWriteQuorum(groups) && hasLiveRecord())) {
+        if (!membership.isReady() && !(reachesClosestWriteQuorum(groups, timedOut) && hasLiveRecord())) {
             return Verdict.INCOMPLETE;
         }
         if (Quorum.areMet(groups.getReadQuorums(), this::hasFirmAnswer)) {
@@ -125,7 +126,7 @@ final class ReadTally {
         }
         boolean sufficient = (Quorum.areMet(groups.getReadQuorums(), this::hasAnswer) && isExhaustive(groups, timedOut))
                 || (retried
-                        && (!membership.isIsolated() || reachesClosestWriteQuorum(groups))
+                        && (!membership.isIsolated() || reachesClosestWriteQuorum(groups, timedOut))
                         && isSufficientWithoutQuorums(groups, timedOut));
         return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;
     }
@@ -157,8 +158,11 @@ final class ReadTally {
     }
 
     /** If so, an isolated router is not the one that is cut off from this key (R15), as in an even split. */
-    private boolean reachesClosestWriteQuorum(ReplicaGroups groups) {
-        return ReplicaGroups.getWriteQuorum(groups.closest()).isMet(this::hasAnswer);
+    private boolean reachesClosestWriteQuorum(ReplicaGroups groups, boolean timedOut) {
+        // A first hop is never asked (R11), but by relaying a response it has shown that it is on this side.
+        return ReplicaGroups.getWriteQuorum(groups.closest())
+                .isMet(member -> hasAnswer(member)
+                        || (timedOut && answeredAttempts.stream().anyMatch(attempt -> !attempt.canReach(member))));
     }
 
     private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {

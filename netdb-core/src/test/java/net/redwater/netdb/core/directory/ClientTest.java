@@ -142,6 +142,21 @@ class ClientTest {
     }
 
     @Test
+    void isolatedReaderCountsItsFirstHopAsReachable() {
+        fixture.publish(1);
+        DirectoryFixture.Router reader = fixture.clientRouter;
+        // Of the 4 witnesses, one answers.
+        closest.subList(0, 2).forEach(router -> router.host.crashProcess());
+        reader.firstHopKeys.add(closest.get(2).identity.key());
+        reader.setIsolated(true);
+        assertFound(1, false);
+
+        reader.firstHopKeys.clear();
+        closest.get(2).host.crashProcess();
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
     void answerStaysValidWhenItsReplicaRestarts() {
         fixture.publish(1);
         closest.get(7).host.crashProcess();

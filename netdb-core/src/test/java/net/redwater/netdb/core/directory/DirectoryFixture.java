@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
@@ -122,6 +123,10 @@ final class DirectoryFixture {
                 RouterIdentity.derive(records.crypto, host.getEnvironment().generateRandomBytes(32));
         final Contact contact = Contact.of(identity, host.getEndpoint());
         final Map<RequestType, RequestHandler> handlerOverrides = new EnumMap<>(RequestType.class);
+
+        /** The relays that precede each tunnel's own last relay. */
+        final List<RecordKey> firstHopKeys = new ArrayList<>();
+
         FloodfillServer server;
         ClientFactory factory;
         Channel channel;
@@ -187,7 +192,8 @@ final class DirectoryFixture {
 
         @Override
         public List<Tunnel> getTunnels() {
-            return List.of(new NamedTunnel(firstTunnelName, channel), new NamedTunnel(2, channel));
+            return List.of(
+                    new NamedTunnel(firstTunnelName, firstHopKeys, channel), new NamedTunnel(2, firstHopKeys, channel));
         }
 
         @Override
@@ -200,7 +206,7 @@ final class DirectoryFixture {
         public void close() {}
     }
 
-    private record NamedTunnel(int name, Channel channel) implements Tunnel {
+    private record NamedTunnel(int name, List<RecordKey> firstHopKeys, Channel channel) implements Tunnel {
         @Override
         public long getRoundTripMillis() {
             return 0;
@@ -208,7 +214,8 @@ final class DirectoryFixture {
 
         @Override
         public List<RecordKey> getRelayKeys() {
-            return List.of(new RecordKey(name, 0, 0, 0));
+            return Stream.concat(firstHopKeys.stream(), Stream.of(new RecordKey(name, 0, 0, 0)))
+                    .toList();
         }
 
         @Override
