@@ -10,6 +10,10 @@
 
   <artifactId>netdb-core</artifactId>
 
+  <properties>
+    <accp.classifier>linux-x86_64</accp.classifier>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.bouncycastle</groupId>
@@ -26,7 +30,7 @@
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
       <version>2.5.0</version>
-      <classifier>linux-x86_64</classifier>
+      <classifier>${accp.classifier}</classifier>
     </dependency>
     <dependency>
       <groupId>org.signal.forks</groupId>
@@ -41,4 +45,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- All platforms' jars keep their native library at the same path, so a build can contain only one. -->
+    <profile>
+      <id>arm64</id>
+      <activation>
+        <os>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <accp.classifier>linux-aarch_64</accp.classifier>
+      </properties>
+    </profile>
+  </profiles>
 </project>

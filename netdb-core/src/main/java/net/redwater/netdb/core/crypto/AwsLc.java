@@ -5,6 +5,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The methods are private. ACCP 2.5.0 offers X25519 through no public class, and its public Ed25519 allocates a
  * phantom reference per key. They are generic over the key type, so this class only frames raw keys as in RFC 8410. If
- * another ACCP version is on the class path, or the platform is not Linux on x86-64, {@link #INSTANCE} is null.
+ * another ACCP version is on the class path, or its native library is for another platform, {@link #INSTANCE} is null.
  */
 final class AwsLc {
     private static final String ACCP_PACKAGE = "com.amazon.corretto.crypto.provider.";
@@ -25,6 +26,7 @@ final class AwsLc {
 
     static final @Nullable AwsLc INSTANCE = loadLibrary();
 
+    private final LongAdder liveKeyCount = new LongAdder();
     private final Method importPrivateKey =
             findMethod("EvpKeyFactory", "pkcs82Evp", byte[].class, int.class, boolean.class);
     private final Method importPublicKey = findMethod("EvpKeyFactory", "x5092Evp", byte[].class, int.class);
@@ -50,8 +52,7 @@ final class AwsLc {
 
     /** Returns the address of a native key, which the caller must pass to {@link #releaseKey} exactly once. */
     long importX25519PrivateKey(byte[] privateKey) {
-        return (long)
-                invoke(importPrivateKey, encodeKey(X25519_PRIVATE_KEY_PREFIX, privateKey), X25519_KEY_TYPE, false);
+        return importKey(importPrivateKey, encodeKey(X25519_PRIVATE_KEY_PREFIX, privateKey), X25519_KEY_TYPE, false);
     }
 
     byte[] getX25519PublicKey(long privateKeyAddress) {
@@ -62,12 +63,17 @@ final class AwsLc {
     /** Overwrites and frees a native key. */
     void releaseKey(long keyAddress) {
         invokeOrNull(releaseKey, keyAddress);
+        liveKeyCount.decrement();
+    }
+
+    long getLiveKeyCount() {
+        return liveKeyCount.sum();
     }
 
     /** Returns the shared secret, or null if {@code peerPublicKey} has low order. */
     byte @Nullable [] agreeX25519(long privateKeyAddress, byte[] peerPublicKey) {
         long peerKeyAddress =
-                (long) invoke(importPublicKey, encodeKey(X25519_PUBLIC_KEY_PREFIX, peerPublicKey), X25519_KEY_TYPE);
+                importKey(importPublicKey, encodeKey(X25519_PUBLIC_KEY_PREFIX, peerPublicKey), X25519_KEY_TYPE);
         try {
             return (byte[]) invokeOrNull(agree, privateKeyAddress, peerKeyAddress);
         } finally {
@@ -77,8 +83,7 @@ final class AwsLc {
 
     /** Checks the cofactorless equation of RFC 8032. It accepts public keys of low order. */
     boolean verifyEd25519(byte[] publicKey, byte[] message, byte[] signature) {
-        long keyAddress =
-                (long) invoke(importPublicKey, encodeKey(ED25519_PUBLIC_KEY_PREFIX, publicKey), ED25519_KEY_TYPE);
+        long keyAddress = importKey(importPublicKey, encodeKey(ED25519_PUBLIC_KEY_PREFIX, publicKey), ED25519_KEY_TYPE);
         try {
             // The four arguments after the key select RSA padding and prehashing.
             return Objects.equals(
@@ -99,6 +104,12 @@ final class AwsLc {
         } finally {
             releaseKey(keyAddress);
         }
+    }
+
+    private long importKey(Method method, Object... arguments) {
+        long address = (long) invoke(method, arguments);
+        liveKeyCount.increment();
+        return address;
     }
 
     private static byte[] encodeKey(byte[] prefix, byte[] key) {
@@ -129,10 +140,7 @@ final class AwsLc {
         }
     }
 
-    private static @Nullable AwsLc loadLibrary() {
-        if (!"Linux".equals(System.getProperty("os.name")) || !"amd64".equals(System.getProperty("os.arch"))) {
-            return null;
-        }
+    static @Nullable AwsLc loadLibrary() {
         try {
             findMethod("Loader", "checkNativeLibraryAvailability").invoke(null);
             Object version = findMethod("Loader", "getNativeLibraryVersion").invoke(null);

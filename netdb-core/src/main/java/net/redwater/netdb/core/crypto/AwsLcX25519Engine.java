@@ -5,7 +5,7 @@ import java.lang.ref.Reference;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** AWS-LC's X25519, which takes a third less time than Conscrypt's (journal/cpu-per-lookup.md). */
+/** AWS-LC's X25519, which takes a third less time than any library with a public API for it (journal/cpu-per-lookup.md). */
 final class AwsLcX25519Engine implements X25519Engine {
     private static final Cleaner CLEANER = Cleaner.create();
 

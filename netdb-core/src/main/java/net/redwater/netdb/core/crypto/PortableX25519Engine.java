@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
-/** Bouncy Castle's X25519, for platforms for which Conscrypt has no native library, such as 32-bit ARM. */
+/** Bouncy Castle's X25519, for platforms without {@link AwsLc}. */
 final class PortableX25519Engine implements X25519Engine {
     static X25519KeyPair deriveKeyPair(byte[] privateKey) {
         byte[] publicKey = new byte[CryptoSuite.KEY_BYTES];

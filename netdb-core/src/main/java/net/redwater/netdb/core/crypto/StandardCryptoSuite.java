@@ -10,7 +10,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The production primitives, each from the fastest library that the platform has; all give the same results. Native
+ * The production primitives, native where the platform allows and otherwise in Java, with the same results. Native
  * libraries are loaded on first use, so that commands that only derive or sign start faster.
  */
 public final class StandardCryptoSuite implements CryptoSuite {
@@ -109,17 +109,8 @@ public final class StandardCryptoSuite implements CryptoSuite {
 
     private X25519Engine getX25519Engine() {
         if (x25519Engine == null) {
-            x25519Engine = createX25519Engine();
+            x25519Engine = AwsLc.INSTANCE == null ? new PortableX25519Engine() : new AwsLcX25519Engine(AwsLc.INSTANCE);
         }
         return x25519Engine;
-    }
-
-    private static X25519Engine createX25519Engine() {
-        if (AwsLc.INSTANCE != null) {
-            return new AwsLcX25519Engine(AwsLc.INSTANCE);
-        }
-        return ConscryptProvider.INSTANCE != null
-                ? new ConscryptX25519Engine(ConscryptProvider.INSTANCE)
-                : new PortableX25519Engine();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.bouncycastle.util.Arrays;
@@ -47,6 +48,16 @@ class Ed25519VerifierTest {
         }
         // 2 keys of large order, 5 canonical commitments and 8 messages.
         assertThat(acceptedCount).isEqualTo(2 * 5 * 8);
+    }
+
+    @Test
+    void acceptsTheFirstSignatureOfRfc8032() {
+        byte[] publicKey = HexFormat.of().parseHex("d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a");
+        byte[] signature = HexFormat.of()
+                .parseHex("e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e06522490155"
+                        + "5fb8821590a33bacc61e39701cf9b46bd25bf5f0595bbe24655141438e7a100b");
+
+        assertThat(verifyWithBoth(publicKey, new byte[0], signature)).isTrue();
     }
 
     @Test

@@ -7,9 +7,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,20 +26,21 @@ class X25519EngineTest {
 
     static List<X25519Engine> createEngines() {
         List<X25519Engine> engines = new ArrayList<>(List.of(new PortableX25519Engine()));
-        if (ConscryptProvider.INSTANCE != null) {
-            engines.add(new ConscryptX25519Engine(ConscryptProvider.INSTANCE));
-        }
         if (AwsLc.INSTANCE != null) {
             engines.add(new AwsLcX25519Engine(AwsLc.INSTANCE));
         }
         return engines;
     }
 
-    /** Otherwise a dependency update could select a slower engine unnoticed. */
-    @Test
-    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
-    void loadsBothNativeLibraries() {
-        assertThat(createEngines()).hasSize(3);
+    @ParameterizedTest
+    @MethodSource("createEngines")
+    void computesTheSecretOfRfc7748(X25519Engine engine) {
+        X25519KeyPair keyPair = PortableX25519Engine.deriveKeyPair(
+                HexFormat.of().parseHex("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a"));
+        byte[] peerKey = HexFormat.of().parseHex("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f");
+
+        assertThat(HexFormat.of().formatHex(engine.agree(keyPair, peerKey)))
+                .isEqualTo("4a5d9d5ba4ce2de1728e3bf480350f25e07e21c947d19e3376f09b3c1e161742");
     }
 
     @ParameterizedTest
