@@ -5,6 +5,7 @@ import java.util.BitSet;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 
@@ -47,6 +48,11 @@ public final class RecentDestinations implements Transport {
             currentGeneration.set(computeIndex(destination));
         }
         transport.send(destination, datagram);
+    }
+
+    @Override
+    public void setLookupFilter(LookupFilter filter) {
+        transport.setLookupFilter(filter);
     }
 
     boolean mayContain(Endpoint endpoint) {

@@ -25,12 +25,15 @@ public final class FloodfillBenchmark {
     private static final double RAMP_FACTOR = 1.25;
     private static final int WARMUP_STEP_COUNT = 4;
 
-    /** The heap and collector that the launcher gives a router. */
+    /** The heap, collector and compiler options that the launcher gives a router. */
     private static final List<String> JVM_OPTIONS = List.of(
             "-Xms16m",
             "-Xmn8m",
             "-Xmx256m",
             "-XX:+UseSerialGC",
+            "-XX:FreqInlineSize=75",
+            "-XX:MaxInlineLevel=6",
+            "-XX:InlineSmallCode=1000",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+DisplayVMOutputToStderr");
 
