@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -15,8 +16,9 @@ import net.redwater.netdb.core.wire.ByteWriter;
  *
  * @param publicKey the replica's signing key, of which tables hold only the hash
  */
-public record Attestation(VersionStamp stamp, boolean provisional, byte[] publicKey, byte[] signature) {
-    static final int BYTES = VersionStamp.BYTES + 1 + CryptoSuite.KEY_BYTES + CryptoSuite.SIGNATURE_BYTES;
+public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[] signature) {
+    static final int BYTES =
+            VersionStamp.BYTES + 1 + Referral.BYTES + CryptoSuite.KEY_BYTES + CryptoSuite.SIGNATURE_BYTES;
 
     private static final byte[] SIGNATURE_LABEL = "netdb attestation".getBytes(StandardCharsets.US_ASCII);
 
@@ -26,22 +28,20 @@ public record Attestation(VersionStamp stamp, boolean provisional, byte[] public
             SigningKeyPair keyPair,
             Challenge challenge,
             DirectoryReply.Answer answer) {
-        byte[] message = createSignedMessage(networkId, challenge, answer.stamp(), answer.provisional());
-        return new Attestation(
-                answer.stamp(), answer.provisional(), keyPair.publicKey(), crypto.sign(keyPair, message));
+        byte[] message = createSignedMessage(networkId, challenge, answer);
+        return new Attestation(answer, keyPair.publicKey(), crypto.sign(keyPair, message));
     }
 
     static Attestation read(ByteReader reader) {
         return new Attestation(
-                VersionStamp.read(reader),
-                reader.readBoolean(),
+                new DirectoryReply.Answer(VersionStamp.read(reader), reader.readBoolean(), Referral.read(reader)),
                 reader.readBytes(CryptoSuite.KEY_BYTES),
                 reader.readBytes(CryptoSuite.SIGNATURE_BYTES));
     }
 
     void write(ByteWriter writer) {
-        stamp.write(writer);
-        writer.writeBoolean(provisional).writeBytes(publicKey).writeBytes(signature);
+        writeAnswer(writer, answer);
+        writer.writeBytes(publicKey).writeBytes(signature);
     }
 
     RecordKey computeSignerKey(CryptoSuite crypto) {
@@ -49,14 +49,18 @@ public record Attestation(VersionStamp stamp, boolean provisional, byte[] public
     }
 
     boolean isAuthentic(CryptoSuite crypto, long networkId, Challenge challenge) {
-        return crypto.verify(publicKey, createSignedMessage(networkId, challenge, stamp, provisional), signature);
+        return crypto.verify(publicKey, createSignedMessage(networkId, challenge, answer), signature);
     }
 
-    private static byte[] createSignedMessage(
-            long networkId, Challenge challenge, VersionStamp stamp, boolean provisional) {
+    private static byte[] createSignedMessage(long networkId, Challenge challenge, DirectoryReply.Answer answer) {
         ByteWriter writer = new ByteWriter().writeBytes(SIGNATURE_LABEL).writeLong(networkId);
         challenge.routingKey().write(writer);
-        stamp.write(writer.writeBytes(challenge.merkleRoot()));
-        return writer.writeBoolean(provisional).toByteArray();
+        writeAnswer(writer.writeBytes(challenge.merkleRoot()), answer);
+        return writer.toByteArray();
+    }
+
+    private static void writeAnswer(ByteWriter writer, DirectoryReply.Answer answer) {
+        answer.stamp().write(writer);
+        answer.referral().write(writer.writeBoolean(answer.provisional()));
     }
 }

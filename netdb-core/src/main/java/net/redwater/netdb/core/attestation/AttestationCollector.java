@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.exchange.Request;
@@ -42,18 +44,16 @@ final class AttestationCollector {
         challenge = new Challenge(key.routingKey, merkleRoot);
     }
 
-    /** Asks {@code quorum}, with the rest of {@code rankedMembers} as spares. */
-    void start(List<Contact> rankedMembers, List<Contact> quorum) {
-        quorum.forEach(replica -> key.schedule.recordQuery(replica, context.getMonotonicMillis()));
-        List<Request.CompletionRule> rules =
-                CompletionRules.create(rankedMembers, groups.getReadQuorums(), member -> false);
-        sendRound(rankedMembers, quorum, rules, 1, response -> {
+    /** Asks {@code primaries}, with the rest of {@code rankedMembers} as spares, until {@code quorums} have attested. */
+    void start(List<Quorum> quorums, List<Contact> rankedMembers, List<Contact> primaries) {
+        List<Request.CompletionRule> rules = CompletionRules.create(rankedMembers, quorums, member -> false);
+        sendRound(rankedMembers, primaries, rules, 1, response -> {
             List<Contact> missing = rankedMembers.stream()
                     .filter(member -> !attestations.containsKey(member))
                     .toList();
             if (response.timedOut()
                     || response.replies().size() == rankedMembers.size()
-                    || Quorum.areMet(groups.getReadQuorums(), attestations::containsKey)) {
+                    || Quorum.areMet(quorums, getFirmSigners()::contains)) {
                 deliverAttestations();
             } else {
                 // Invalid replies satisfied the rules and could do so again, so the second round has none.
@@ -64,15 +64,28 @@ final class AttestationCollector {
 
     /** Surplus attestations would cost each client bytes and a verification, so those of older versions are dropped. */
     private void deliverAttestations() {
-        if (Quorum.areMet(groups.getReadQuorums(), attestations::containsKey)) {
+        List<Quorum> quorums = ProxyAnswer.hasOnlySeniorQuorum(groups, getFirmSigners())
+                ? List.of(ReplicaGroups.getReadQuorum(groups.senior()))
+                : groups.getReadQuorums();
+        if (Quorum.areMet(quorums, getFirmSigners()::contains)) {
             List<Contact> newestFirst = attestations.entrySet().stream()
-                    .sorted(Map.Entry.comparingByValue(
-                            Comparator.comparing(Attestation::stamp).reversed()))
+                    .sorted(Map.Entry.comparingByValue(Comparator.comparing((Attestation attestation) ->
+                                    attestation.answer().stamp())
+                            .reversed()))
                     .map(Map.Entry::getKey)
+                    .filter(getFirmSigners()::contains)
                     .toList();
-            attestations.keySet().retainAll(ReplicaSchedule.selectQuorum(groups, newestFirst));
+            attestations.keySet().retainAll(ReplicaSchedule.selectMembers(quorums, newestFirst));
         }
         callback.accept(attestations);
+    }
+
+    /** A provisional attestation confirms nothing, so it must not displace another. */
+    private Set<Contact> getFirmSigners() {
+        return attestations.entrySet().stream()
+                .filter(entry -> !entry.getValue().answer().provisional())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     private void sendRound(
@@ -81,19 +94,34 @@ final class AttestationCollector {
             List<Request.CompletionRule> rules,
             int attachmentLimit,
             Consumer<Response> continuation) {
-        byte[] payload = new AttestQuery(challenge, key.getNewestStamp()).encode();
         List<Request.Target> queries = targets.stream()
-                .map(target -> new Request.Target(target, payload, !primaries.contains(target)))
+                .map(target -> new Request.Target(target, createPayload(target), !primaries.contains(target)))
                 .toList();
         long askedAtMillis = context.getMonotonicMillis();
+        primaries.forEach(replica -> key.schedule.recordQuery(replica, askedAtMillis));
         context.directChannel()
                 .send(new Request(queries, rules, attachmentLimit, null, false, ROUND_TIMEOUT_MILLIS), response -> {
                     recordResponse(response, askedAtMillis);
-                    primaries.stream()
-                            .filter(replica -> !attestations.containsKey(replica))
-                            .forEach(replica -> key.schedule.recordFailure(replica, context.getMonotonicMillis()));
+                    recordFailures(response, primaries);
                     continuation.accept(response);
                 });
+    }
+
+    private byte[] createPayload(Contact replica) {
+        return new AttestQuery(challenge, key.getNewestStamp(), key.schedule.getUnreportedLookupCount(replica))
+                .encode();
+    }
+
+    /** A missing reply is a failure only if it delayed the round; otherwise the replica may just be the most distant. */
+    private void recordFailures(Response response, List<Contact> primaries) {
+        List<Contact> responders =
+                response.replies().stream().map(Response.Reply::floodfill).toList();
+        boolean delayed = response.timedOut() || !primaries.containsAll(responders);
+        for (Contact replica : primaries) {
+            if (!attestations.containsKey(replica) && (delayed || responders.contains(replica))) {
+                key.schedule.recordFailure(replica, context.getMonotonicMillis());
+            }
+        }
     }
 
     private void recordResponse(Response response, long askedAtMillis) {
@@ -116,7 +144,7 @@ final class AttestationCollector {
         try {
             AttestReply parsed = AttestReply.decode(reply.payload());
             Attestation attestation = parsed.attestation();
-            boolean valid = !attestation.stamp().isNewerThan(key.getNewestStamp())
+            boolean valid = !attestation.answer().stamp().isNewerThan(key.getNewestStamp())
                     && attestation
                             .computeSignerKey(crypto)
                             .equals(reply.floodfill().routerKey())

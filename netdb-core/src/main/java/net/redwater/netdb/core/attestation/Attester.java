@@ -1,68 +1,47 @@
 package net.redwater.netdb.core.attestation;
 
-import java.util.HashSet;
-import java.util.Set;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
 import net.redwater.netdb.core.directory.DirectoryReply;
-import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.wire.Endpoint;
 
-/** A replica's side of attestation: signs its answers, and divides a part of its bandwidth among the proxies that ask. */
+/** A replica's side of attestation: signs its answers, and divides its rate of attestations among the proxies that ask. */
 public final class Attester {
-    private static final double BANDWIDTH_FRACTION = 0.4;
-
-    /** With the exchange, UDP and IPv4 headers. */
-    private static final int REPLY_WIRE_BYTES = AttestReply.BYTES + 58;
-
-    /** The signature doubles the processor time of a reply. */
-    private static final int QUERIES_PER_ATTESTATION = 2;
-
-    private static final int MAX_BATCHER_COUNT = 4096;
-
-    /** One proxy's sequence of batches for one key. */
-    private record Batcher(Endpoint proxy, RoutingKey routingKey) {}
+    /** A proxy learns of a new interval a batch and a round trip late, so a higher gain would oscillate. */
+    private static final double BACKLOG_GAIN = 0.5;
 
     private final Environment environment;
     private final long networkId;
     private final SigningKeyPair keyPair;
-    private final double repliesPerMilli;
-    private final Set<Batcher> batchers = new HashSet<>();
-    private int previousBatcherCount;
-    private long periodIndex;
+    private final double millisPerReply;
 
-    public Attester(Environment environment, long networkId, SigningKeyPair keyPair, double bandwidthBytesPerMilli) {
+    /** The time by which the replies so far exceed the rate. */
+    private final LeakyBucket backlog;
+
+    public Attester(Environment environment, long networkId, SigningKeyPair keyPair, KeyCapacity capacity) {
         this.environment = environment;
         this.networkId = networkId;
         this.keyPair = keyPair;
-        repliesPerMilli = bandwidthBytesPerMilli * BANDWIDTH_FRACTION / REPLY_WIRE_BYTES;
-    }
-
-    /** Returns the bytes per millisecond at which attestations take as much processor time as {@code queriesPerSecond}. */
-    public static double computeEquivalentBandwidth(int queriesPerSecond) {
-        return queriesPerSecond / 1000.0 / QUERIES_PER_ATTESTATION * REPLY_WIRE_BYTES / BANDWIDTH_FRACTION;
+        millisPerReply = Math.min(BatchWindow.MAX_MILLIS, 1000 / capacity.getAttestationRate());
+        backlog = new LeakyBucket(1, environment.clock().getMonotonicMillis());
     }
 
     /** Returns the reply payload that attests to {@code answer}, which must have been read after the challenge arrived. */
-    public byte[] createReply(Endpoint proxy, Challenge challenge, DirectoryReply.Answer answer) {
-        int batcherCount = countBatchers(new Batcher(proxy, challenge.routingKey()));
+    public byte[] createReply(Challenge challenge, DirectoryReply.Answer answer) {
         return new AttestReply(
                         Attestation.sign(environment.crypto(), networkId, keyPair, challenge, answer),
-                        BatchWindow.clampMillis((long) (batcherCount / repliesPerMilli)))
+                        reserveIntervalMillis(answer.referral().proxyCount()))
                 .encode();
     }
 
-    /** Every busy batcher asks once per longest window, so unlike a rate, this count does not depend on the interval. */
-    private int countBatchers(Batcher batcher) {
-        long currentIndex = Math.floorDiv(environment.clock().getMonotonicMillis(), BatchWindow.MAX_MILLIS);
-        if (currentIndex != periodIndex) {
-            previousBatcherCount = currentIndex == periodIndex + 1 ? batchers.size() : 0;
-            periodIndex = currentIndex;
-            batchers.clear();
-        }
-        if (batchers.size() < MAX_BATCHER_COUNT) {
-            batchers.add(batcher);
-        }
-        return Math.max(previousBatcherCount, batchers.size());
+    /**
+     * The key's planned proxies set a minimum before they have all begun to ask. The backlog grows until the interval also
+     * allows for other keys' proxies and for those that only retries reach.
+     */
+    private int reserveIntervalMillis(int proxyCount) {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        backlog.addWithinCapacity(millisPerReply, BatchWindow.MAX_MILLIS / BACKLOG_GAIN + millisPerReply, nowMillis);
+        return BatchWindow.clampMillis(
+                (long) Math.max(proxyCount * millisPerReply, backlog.getLevel(nowMillis) * BACKLOG_GAIN));
     }
 }

@@ -3,119 +3,153 @@ package net.redwater.netdb.core.attestation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Counter;
 
 /** Groups one key's queries into batches. A query joins only a batch that has not been sent yet (R10). */
 final class KeyBatcher {
-    /** The attestations of both read quorums, a path and the headers. */
-    private static final int ESTIMATED_PROOF_BYTES = 7 * Attestation.BYTES + 200;
+    private static final double INITIAL_COLLECTION_MILLIS = 300;
 
-    private record PendingQuery(IncomingRequest request, byte[] nonce) {}
+    private record PendingQuery(IncomingRequest request, ProxyQuery query) {}
 
     private final ProxyContext context;
     private final ProxiedKey key;
+    private final ClosestGroupHealth closestGroup = new ClosestGroupHealth();
     private List<PendingQuery> openBatch = new ArrayList<>();
     private long deadlineMillis;
     private Cancellable timer = Cancellable.NONE;
+    private long timerAtMillis;
+
+    /** The smoothed time from sending a batch to having its attestations. */
+    private double collectionMillis = INITIAL_COLLECTION_MILLIS;
 
     KeyBatcher(ProxyContext context, RoutingKey routingKey) {
         this.context = context;
         key = new ProxiedKey(routingKey);
     }
 
-    void addQuery(IncomingRequest request, byte[] nonce) {
-        if (openBatch.size() == MerkleTree.MAX_LEAF_COUNT
-                || !context.budget().acquireQuery(ESTIMATED_PROOF_BYTES + key.getRecordBytes().length)) {
-            refuseQuery(request, new DirectoryReply.Busy(BatchWindow.MAX_MILLIS));
+    void addQuery(IncomingRequest request, ProxyQuery query) {
+        int recordBytes = key.getRecordBytes(query.knownStamp()).length;
+        if (openBatch.size() == MerkleTree.MAX_LEAF_COUNT || !context.budget().acquireQuery(query, recordBytes)) {
+            context.counters().refusals().increment();
+            request.refuse(new DirectoryReply.Busy(BatchWindow.MAX_MILLIS).encode());
             return;
         }
-        openBatch.add(new PendingQuery(request, nonce));
-        if (openBatch.size() == 1) {
+        openBatch.add(new PendingQuery(request, query));
+        int batchSize = openBatch.size();
+        if (batchSize == 1) {
             deadlineMillis = context.getMonotonicMillis() + BatchWindow.MAX_MILLIS;
-            sendBatchIfDue();
-        } else if (openBatch.size() == ProxyBudget.MIN_FULL_BATCH_SIZE) {
+        }
+        if (batchSize == 1 || batchSize == ProxyBudget.MIN_FULL_BATCH_SIZE) {
             sendBatchIfDue();
         }
+        double pacingMillis =
+                batchSize * context.budget().getPacingMillis(query, KeyCapacity.PROOF_WIRE_BYTES + recordBytes);
+        request.announceAttachment(
+                timerAtMillis - context.getMonotonicMillis() + (long) (collectionMillis + pacingMillis));
     }
 
-    /** Refuses the queries of the open batch. Batches that have been sent are still answered. */
+    /** Answers the queries of the open batch without attestations. Batches that have been sent still get theirs. */
     void refuseOpenBatch() {
-        refuseBatch(closeBatch());
+        answerBatch(closeBatch(), index -> List.of(), Map.of());
     }
 
     private void sendBatchIfDue() {
-        timer.cancel();
         long nowMillis = context.getMonotonicMillis();
         ReplicaGroups groups = context.membership().getTable().getReplicas(key.routingKey);
+        List<Quorum> quorums = closestGroup.isFailing()
+                ? List.of(ReplicaGroups.getReadQuorum(groups.senior()))
+                : groups.getReadQuorums();
         List<Contact> rankedMembers = key.schedule.rankMembers(groups, nowMillis);
-        List<Contact> quorum = ReplicaSchedule.selectQuorum(groups, rankedMembers);
-        long dueAtMillis = Math.min(deadlineMillis, key.schedule.getDueAtMillis(quorum));
+        long dueAtMillis = Math.min(
+                deadlineMillis, key.schedule.getDueAtMillis(ReplicaSchedule.selectMembers(quorums, rankedMembers)));
         if (nowMillis < dueAtMillis) {
-            timer = context.environment().scheduler().schedule(dueAtMillis - nowMillis, this::sendBatchIfDue);
+            scheduleBatch(dueAtMillis - nowMillis);
         } else if (context.budget().acquireBatch(openBatch.size())) {
-            sendBatch(groups, rankedMembers, quorum);
+            sendBatch(groups, quorums, rankedMembers);
         } else if (nowMillis < deadlineMillis) {
-            timer = context.environment()
-                    .scheduler()
-                    .schedule(ProxyBudget.SMALL_BATCH_INTERVAL_MILLIS, this::sendBatchIfDue);
+            scheduleBatch(ProxyBudget.SMALL_BATCH_INTERVAL_MILLIS);
         } else {
             refuseOpenBatch();
         }
     }
 
+    private void scheduleBatch(long delayMillis) {
+        timer.cancel();
+        timerAtMillis = context.getMonotonicMillis() + delayMillis;
+        timer = context.environment().scheduler().schedule(delayMillis, this::sendBatchIfDue);
+    }
+
     private List<PendingQuery> closeBatch() {
         timer.cancel();
+        timerAtMillis = context.getMonotonicMillis();
         List<PendingQuery> batch = openBatch;
         openBatch = new ArrayList<>();
         return batch;
     }
 
-    private void sendBatch(ReplicaGroups groups, List<Contact> rankedMembers, List<Contact> quorum) {
+    private void sendBatch(ReplicaGroups groups, List<Quorum> quorums, List<Contact> rankedMembers) {
+        long nowMillis = context.getMonotonicMillis();
         context.counters().batches().increment();
         List<PendingQuery> batch = closeBatch();
+        key.schedule.recordLookups(batch.stream()
+                .mapToDouble(pending -> pending.query().getWeight())
+                .sum());
         MerkleTree tree = new MerkleTree(
                 context.environment().crypto(),
-                batch.stream().map(PendingQuery::nonce).toList());
-        new AttestationCollector(
-                        context, key, groups, tree.getRoot(), attestations -> answerBatch(batch, tree, attestations))
-                .start(rankedMembers, quorum);
+                batch.stream().map(pending -> pending.query().nonce()).toList());
+        boolean awaitsClosestGroup = !closestGroup.isFailing();
+        new AttestationCollector(context, key, groups, tree.getRoot(), attestations -> {
+                    if (awaitsClosestGroup) {
+                        closestGroup.recordResult(groups, attestations.keySet());
+                    }
+                    collectionMillis += ((double) (context.getMonotonicMillis() - nowMillis) - collectionMillis) / 4;
+                    answerBatch(batch, tree::getPath, attestations);
+                    if (!openBatch.isEmpty()) {
+                        sendBatchIfDue(); // The intervals may have shrunk.
+                    }
+                })
+                .start(quorums, rankedMembers, key.schedule.selectWithSurplus(quorums, rankedMembers, nowMillis));
+        if (closestGroup.acquireProbe(nowMillis)) {
+            new AttestationCollector(
+                            context,
+                            key,
+                            groups,
+                            tree.getRoot(),
+                            attestations -> closestGroup.recordResult(groups, attestations.keySet()))
+                    .start(List.of(ReplicaGroups.getReadQuorum(groups.closest())), groups.closest(), groups.closest());
+        }
     }
 
     private void answerBatch(
-            List<PendingQuery> batch, MerkleTree tree, Map<Contact, Attestation> attestationsByReplica) {
-        if (attestationsByReplica.isEmpty()) {
-            refuseBatch(batch);
-            return;
-        }
+            List<PendingQuery> batch,
+            IntFunction<List<byte[]>> paths,
+            Map<Contact, Attestation> attestationsByReplica) {
         int windowMillis = key.schedule.getWindowMillis(attestationsByReplica.keySet());
         List<Attestation> attestations = List.copyOf(attestationsByReplica.values());
+        Counter counter = attestations.isEmpty()
+                ? context.counters().refusals()
+                : context.counters().answers();
         for (int index = 0; index < batch.size(); index++) {
-            IncomingRequest request = batch.get(index).request();
-            byte[] answer =
-                    new ProxyAnswer(windowMillis, tree.getPath(index), attestations, key.getRecordBytes()).encode();
-            context.environment().scheduler().schedule(context.budget().reserveReplyDelayMillis(answer.length), () -> {
-                context.budget().releaseQuery();
-                context.counters().answers().increment();
-                request.reply(new byte[0], answer);
-            });
+            PendingQuery pending = batch.get(index);
+            byte[] record = attestations.isEmpty()
+                    ? new byte[0]
+                    : key.getRecordBytes(pending.query().knownStamp());
+            byte[] answer = new ProxyAnswer(windowMillis, paths.apply(index), attestations, record).encode();
+            context.environment()
+                    .scheduler()
+                    .schedule(context.budget().reserveReplyDelayMillis(pending.query(), answer.length), () -> {
+                        context.budget().releaseQuery();
+                        counter.increment();
+                        pending.request().reply(new byte[0], answer);
+                    });
         }
-    }
-
-    private void refuseBatch(List<PendingQuery> batch) {
-        for (PendingQuery query : batch) {
-            context.budget().releaseQuery();
-            // BUSY would spread the crowd over more proxies, which means smaller batches and more load on the replicas.
-            refuseQuery(query.request(), new DirectoryReply.NotReady());
-        }
-    }
-
-    private void refuseQuery(IncomingRequest request, DirectoryReply refusal) {
-        context.counters().refusals().increment();
-        request.refuse(refusal.encode());
     }
 }

@@ -19,9 +19,9 @@ final class ProxiedKey {
         return newestRecord == null ? VersionStamp.NONE : newestRecord.getStamp();
     }
 
-    /** Returns the encoding of the newest record, or no bytes. */
-    byte[] getRecordBytes() {
-        return newestRecord == null ? new byte[0] : newestRecord.getBytes();
+    /** Returns the encoding of the newest record, or no bytes if it is not newer than {@code knownStamp}. */
+    byte[] getRecordBytes(VersionStamp knownStamp) {
+        return newestRecord != null && getNewestStamp().isNewerThan(knownStamp) ? newestRecord.getBytes() : new byte[0];
     }
 
     void addRecord(SignedRecord record) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.record.RecordKey;
@@ -16,7 +17,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * The attachment of a proxy's reply. Nothing in it is trusted.
  *
  * @param windowMillis the proxy's current batch window, from which the client derives its next hedge delay
- * @param record the newest record that the proxy has, or no bytes
+ * @param record the newest record that the proxy has, or no bytes if it has none or the client has the same
  */
 public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attestation> attestations, byte[] record) {
     private static final int MAX_ATTESTATION_COUNT = 2 * ReplicaGroups.GROUP_SIZE;
@@ -34,6 +35,12 @@ public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attest
             attestations.add(Attestation.read(reader));
         }
         return new ProxyAnswer(windowMillis, path, attestations, reader.readRemainingBytes());
+    }
+
+    /** Returns whether {@code signers} are a read quorum of the senior group, but not of the closest group. */
+    public static boolean hasOnlySeniorQuorum(ReplicaGroups groups, Set<Contact> signers) {
+        return ReplicaGroups.getReadQuorum(groups.senior()).isMet(signers::contains)
+                && !ReplicaGroups.getReadQuorum(groups.closest()).isMet(signers::contains);
     }
 
     public byte[] encode() {
@@ -60,7 +67,7 @@ public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attest
                     if (!attestation.isAuthentic(crypto, networkId, challenge)) {
                         return Map.of();
                     }
-                    answers.put(replica, new DirectoryReply.Answer(attestation.stamp(), attestation.provisional()));
+                    answers.put(replica, attestation.answer());
                 }
             }
         }

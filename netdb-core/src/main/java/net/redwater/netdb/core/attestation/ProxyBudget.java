@@ -1,8 +1,6 @@
 package net.redwater.netdb.core.attestation;
 
 import net.redwater.netdb.core.overload.LeakyBucket;
-import net.redwater.netdb.core.overload.LoadControl;
-import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.runtime.Clock;
 
 /**
@@ -16,14 +14,13 @@ final class ProxyBudget {
     static final int SMALL_BATCH_INTERVAL_MILLIS = 200;
     static final int SMALL_BATCH_BURST_COUNT = 10;
 
-    private static final double ADMITTED_BANDWIDTH_FRACTION = 0.6;
-    private static final double PACED_BANDWIDTH_FRACTION = 0.8;
+    private static final double PACED_BANDWIDTH_FRACTION = 0.9;
     private static final int ADMISSION_BURST_MILLIS = 400;
     private static final int PACING_BURST_MILLIS = 30;
     private static final int MAX_PENDING_QUERY_COUNT = 8192;
 
     private final Clock clock;
-    private final LoadControl loadControl;
+    private final KeyCapacity capacity;
 
     // Each level is the time in milliseconds that earlier work still takes at its rate.
     private final LeakyBucket admittedWork;
@@ -31,22 +28,22 @@ final class ProxyBudget {
     private final LeakyBucket smallBatches;
     private int pendingQueryCount;
 
-    ProxyBudget(Clock clock, LoadControl loadControl) {
+    ProxyBudget(Clock clock, KeyCapacity capacity) {
         this.clock = clock;
-        this.loadControl = loadControl;
+        this.capacity = capacity;
         admittedWork = new LeakyBucket(1, clock.getMonotonicMillis());
         pacedWork = new LeakyBucket(1, clock.getMonotonicMillis());
         smallBatches = new LeakyBucket(1, clock.getMonotonicMillis());
     }
 
-    /** Returns whether there is room for a query whose answer will have about {@code answerBytes}. */
-    boolean acquireQuery(int answerBytes) {
+    /** Returns whether there is room for {@code query}, whose answer will carry a record of {@code recordBytes}. */
+    boolean acquireQuery(ProxyQuery query, int recordBytes) {
         long nowMillis = clock.getMonotonicMillis();
         if (pendingQueryCount == MAX_PENDING_QUERY_COUNT || admittedWork.getLevel(nowMillis) > ADMISSION_BURST_MILLIS) {
             return false;
         }
         pendingQueryCount++;
-        admittedWork.addAmount(getUplinkMillis(answerBytes) / ADMITTED_BANDWIDTH_FRACTION, nowMillis);
+        admittedWork.addAmount(1000 * query.getWeight() / capacity.getAdmittedProxyRate(recordBytes), nowMillis);
         return true;
     }
 
@@ -66,15 +63,17 @@ final class ProxyBudget {
     }
 
     /** Returns the delay after which to offer an answer, so that a batch does not queue ahead of other traffic. */
-    long reserveReplyDelayMillis(int answerBytes) {
+    long reserveReplyDelayMillis(ProxyQuery query, int answerBytes) {
         long nowMillis = clock.getMonotonicMillis();
-        pacedWork.addAmount(getUplinkMillis(answerBytes) / PACED_BANDWIDTH_FRACTION, nowMillis);
+        pacedWork.addAmount(getPacingMillis(query, answerBytes), nowMillis);
         return Math.max(0, (long) pacedWork.getLevel(nowMillis) - PACING_BURST_MILLIS);
     }
 
-    private double getUplinkMillis(int answerBytes) {
-        return answerBytes
-                * loadControl.getShare(TrafficClass.PROXY).getPullsPerOffer()
-                / loadControl.getBytesPerMilli();
+    /** Returns the time that an answer of {@code answerBytes} adds to the pacing of its batch. */
+    double getPacingMillis(ProxyQuery query, int answerBytes) {
+        return 1000.0
+                * answerBytes
+                * query.getWeight()
+                / (capacity.bandwidthBytesPerSecond() * PACED_BANDWIDTH_FRACTION);
     }
 }

@@ -1,9 +1,9 @@
 package net.redwater.netdb.core.attestation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -11,28 +11,33 @@ import net.redwater.netdb.core.routing.RoutingKey;
 
 /**
  * A public pseudo-random order of the floodfills for one key. Clients draw proxies from its start: drawn from the whole
- * table, each proxy would get too few queries to batch. Tables that differ slightly give almost the same order.
+ * table, each proxy would get too few queries to batch. Seniors come first, because Sybils can grind a position but not
+ * an age. Tables that differ slightly give almost the same order.
  */
-public record ProxyRanking(FloodfillTable table, RoutingKey routingKey) {
-    /** Returns about how many floodfills precede {@code floodfill}. */
-    public double getRank(Contact floodfill) {
-        long hash = floodfill.getPosition() * (routingKey.suffix() | 1);
-        return (double) (hash >>> Integer.SIZE) * 0x1p-32 * table.size();
-    }
+public final class ProxyRanking {
+    /** A table has fewer entries than this mask has values. */
+    private static final int INDEX_MASK = 0xffff;
 
-    /** Draws up to {@code count} distinct floodfills uniformly from the eligible ones ranked below {@code rankLimit}. */
-    public List<Contact> drawProxies(
-            RandomGenerator random, int count, double rankLimit, Predicate<Contact> isEligible) {
-        List<Contact> candidates = new ArrayList<>();
-        for (Floodfill floodfill : table.getFloodfills()) {
-            if (getRank(floodfill.contact()) < rankLimit && isEligible.test(floodfill.contact())) {
-                candidates.add(floodfill.contact());
+    private ProxyRanking() {}
+
+    /** Returns the first {@code maxCount} floodfills of the order, without {@code replicas}. */
+    public static List<Contact> findProxies(
+            FloodfillTable table, RoutingKey routingKey, List<Contact> replicas, int maxCount) {
+        List<Floodfill> floodfills = table.getFloodfills();
+        long[] sortKeys = new long[floodfills.size()];
+        Arrays.setAll(
+                sortKeys,
+                index -> ((floodfills.get(index).contact().getPosition() * (routingKey.suffix() | 1)) & ~INDEX_MASK)
+                        | index);
+        Arrays.sort(sortKeys);
+        List<Contact> seniors = new ArrayList<>();
+        List<Contact> others = new ArrayList<>();
+        for (int index = 0; index < sortKeys.length && seniors.size() < maxCount; index++) {
+            Contact contact = floodfills.get((int) sortKeys[index] & INDEX_MASK).contact();
+            if (!replicas.contains(contact)) {
+                (table.isSenior(contact.getPosition()) ? seniors : others).add(contact);
             }
         }
-        List<Contact> proxies = new ArrayList<>(count);
-        while (proxies.size() < count && !candidates.isEmpty()) {
-            proxies.add(candidates.remove(random.nextInt(candidates.size())));
-        }
-        return proxies;
+        return Stream.concat(seniors.stream(), others.stream()).limit(maxCount).toList();
     }
 }

@@ -8,7 +8,6 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipView;
-import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -27,13 +26,13 @@ public final class ProxyServer implements RequestHandler {
             NetworkDefinition network,
             MembershipView membership,
             Channel directChannel,
-            LoadControl loadControl) {
+            KeyCapacity capacity) {
         context = new ProxyContext(
                 environment,
                 network,
                 membership,
                 directChannel,
-                new ProxyBudget(environment.clock(), loadControl),
+                new ProxyBudget(environment.clock(), capacity),
                 ProxyCounters.registerCounters(environment.metrics()));
     }
 
@@ -44,7 +43,7 @@ public final class ProxyServer implements RequestHandler {
             request.refuse(new DirectoryReply.NotReady().encode());
         } else if (request.requestAdmission(query.routingKey().suffix())) {
             batchers.computeIfAbsent(query.routingKey(), routingKey -> new KeyBatcher(context, routingKey))
-                    .addQuery(request, query.nonce());
+                    .addQuery(request, query);
             if (batchers.size() > MAX_KEY_COUNT) {
                 Iterator<KeyBatcher> iterator = batchers.values().iterator();
                 iterator.next().refuseOpenBatch();

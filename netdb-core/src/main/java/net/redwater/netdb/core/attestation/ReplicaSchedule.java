@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -17,18 +18,26 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 final class ReplicaSchedule {
     private static final long FAILURE_RETENTION_MILLIS = 10_000;
 
-    private static final class Entry {
+    private final class Entry {
 
         long avoidedUntilMillis = Long.MIN_VALUE;
-        int intervalMillis = BatchWindow.MAX_MILLIS / 4;
         long askedAtMillis = Long.MIN_VALUE;
+        double unreportedLookupCount;
+
+        /** 0 until the replica has stated an interval or failed. */
+        int ownIntervalMillis;
+
+        int getIntervalMillis() {
+            return ownIntervalMillis > 0 ? ownIntervalMillis : defaultIntervalMillis;
+        }
 
         long getDueAtMillis() {
-            return askedAtMillis + intervalMillis;
+            return askedAtMillis + getIntervalMillis();
         }
     }
 
     private final Map<Contact, Entry> entries = new HashMap<>();
+    private int defaultIntervalMillis = BatchWindow.MAX_MILLIS;
 
     /** Returns the members of {@code groups}, the most preferable first. */
     List<Contact> rankMembers(ReplicaGroups groups, long nowMillis) {
@@ -41,10 +50,10 @@ final class ReplicaSchedule {
                 .toList();
     }
 
-    /** Returns the first of {@code rankedMembers} that make up the read quorums, with no surplus. */
-    static List<Contact> selectQuorum(ReplicaGroups groups, List<Contact> rankedMembers) {
+    /** Returns the first of {@code rankedMembers} that make up {@code quorums}, with no surplus. */
+    static List<Contact> selectMembers(List<Quorum> quorums, List<Contact> rankedMembers) {
         List<Contact> selected = new ArrayList<>();
-        for (Quorum quorum : groups.getReadQuorums()) {
+        for (Quorum quorum : quorums) {
             for (Contact member : rankedMembers) {
                 if (quorum.members().contains(member)
                         && !selected.contains(member)
@@ -56,6 +65,35 @@ final class ReplicaSchedule {
         return selected;
     }
 
+    /**
+     * Returns the members that make up {@code quorums}, and up to half of each quorum's other members if their intervals
+     * have almost ended. With this surplus a batch waits neither for its slowest replica nor for a lost datagram.
+     */
+    List<Contact> selectWithSurplus(List<Quorum> quorums, List<Contact> rankedMembers, long nowMillis) {
+        List<Contact> required = selectMembers(quorums, rankedMembers);
+        Stream<Contact> available = rankedMembers.stream().filter(member -> {
+            Entry entry = getEntry(member);
+            // A replica that states the longest interval needs a longer one.
+            return entry.getIntervalMillis() < BatchWindow.MAX_MILLIS
+                    && entry.getDueAtMillis() <= nowMillis + entry.getIntervalMillis() / 4;
+        });
+        return selectMembers(
+                quorums.stream()
+                        .map(quorum -> new Quorum(
+                                quorum.members(), (quorum.members().size() + quorum.requiredCount() + 1) / 2))
+                        .toList(),
+                Stream.concat(required.stream(), available).toList());
+    }
+
+    void recordLookups(double lookupCount) {
+        entries.values().forEach(entry -> entry.unreportedLookupCount += lookupCount);
+    }
+
+    /** Returns the lookups since the last {@link #recordQuery} of {@code replica}. */
+    int getUnreportedLookupCount(Contact replica) {
+        return (int) Math.min(AttestQuery.MAX_LOOKUP_COUNT, getEntry(replica).unreportedLookupCount);
+    }
+
     long getDueAtMillis(List<Contact> replicas) {
         return replicas.stream()
                 .mapToLong(replica -> getEntry(replica).getDueAtMillis())
@@ -65,20 +103,24 @@ final class ReplicaSchedule {
 
     int getWindowMillis(Collection<Contact> replicas) {
         return replicas.stream()
-                .mapToInt(replica -> getEntry(replica).intervalMillis)
+                .mapToInt(replica -> getEntry(replica).getIntervalMillis())
                 .max()
                 .orElse(BatchWindow.MAX_MILLIS);
     }
 
     void recordQuery(Contact replica, long askedAtMillis) {
         Entry entry = getEntry(replica);
-        entry.askedAtMillis = Math.max(entry.askedAtMillis, askedAtMillis);
+        if (askedAtMillis > entry.askedAtMillis) {
+            entry.askedAtMillis = askedAtMillis;
+            entry.unreportedLookupCount %= 1;
+        }
     }
 
     void recordAttestation(Contact replica, long askedAtMillis, int intervalMillis) {
         Entry entry = getEntry(replica);
         entry.avoidedUntilMillis = Long.MIN_VALUE;
-        entry.intervalMillis = intervalMillis;
+        entry.ownIntervalMillis = intervalMillis;
+        defaultIntervalMillis = intervalMillis;
         recordQuery(replica, askedAtMillis);
     }
 
@@ -86,7 +128,7 @@ final class ReplicaSchedule {
         Entry entry = getEntry(replica);
         entry.avoidedUntilMillis = nowMillis + FAILURE_RETENTION_MILLIS;
         // An overloaded replica cannot state a longer interval.
-        entry.intervalMillis = BatchWindow.clampMillis(2L * entry.intervalMillis);
+        entry.ownIntervalMillis = BatchWindow.clampMillis(2L * entry.getIntervalMillis());
     }
 
     private Entry getEntry(Contact replica) {

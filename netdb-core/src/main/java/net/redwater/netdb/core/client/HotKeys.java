@@ -1,8 +1,12 @@
 package net.redwater.netdb.core.client;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.collection.BoundedMap;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.Tunnel;
@@ -12,14 +16,38 @@ import org.jspecify.annotations.Nullable;
 final class HotKeys {
     private static final int MAX_KEY_COUNT = 64;
 
-    // The range spreads out the return of a crowd to the replicas, which refer it again if it is still too large.
-    private static final long MIN_RETENTION_MILLIS = 30_000;
-    private static final long MAX_RETENTION_MILLIS = 90_000;
+    /** Every answer renews or withdraws a referral, so this matters only to an identity that has stopped asking. */
+    private static final long RETENTION_MILLIS = 20 * 60_000;
 
-    /** A proxy that gave a valid answer. It is reused only through the same tunnel, so that it links no two tunnels. */
-    record KnownProxy(Contact contact, Tunnel tunnel, int windowMillis) {}
+    /** What is assumed of replicas that are too overloaded to state a referral. */
+    static final Referral ASSUMED_REFERRAL = new Referral(64, 100);
 
-    private record Entry(long expiryMillis, @Nullable KnownProxy proxy) {}
+    /** A last relay can fake an overload, to recognize the identity's next lookup of the key by its route. */
+    private static final long ASSUMED_RETENTION_MILLIS = 30_000;
+
+    /**
+     * How the identity's last proxied lookup succeeded. {@code proxies} and {@code record} are reused only through
+     * {@code tunnel}, so that they link no two tunnels.
+     *
+     * @param proxyCount the referral's count when the proxies were drawn
+     * @param answerCount how many proxies' answers the lookup needed
+     */
+    record Route(
+            Tunnel tunnel,
+            List<Contact> proxies,
+            int proxyCount,
+            int answerCount,
+            int windowMillis,
+            @Nullable SignedRecord record) {}
+
+    private static final class Entry {
+        Referral referral = ASSUMED_REFERRAL;
+        boolean stated;
+        long expiryMillis;
+
+        @Nullable
+        Route route;
+    }
 
     private final Environment environment;
     private final Map<RecordKey, Entry> entries = new BoundedMap<>(MAX_KEY_COUNT);
@@ -28,28 +56,52 @@ final class HotKeys {
         this.environment = environment;
     }
 
-    boolean isHot(RecordKey key) {
-        return findEntry(key) != null;
+    Referral getReferral(RecordKey key) {
+        Entry entry = findEntry(key);
+        return entry == null ? Referral.NONE : entry.referral;
+    }
+
+    /** Returns whether {@code key} is hot by its replicas' answers, and not by assumption. */
+    boolean isStated(RecordKey key) {
+        Entry entry = findEntry(key);
+        return entry != null && entry.stated;
     }
 
     @Nullable
-    KnownProxy findProxy(RecordKey key) {
+    Route findRoute(RecordKey key) {
         Entry entry = findEntry(key);
-        return entry == null ? null : entry.proxy();
+        return entry == null ? null : entry.route;
     }
 
-    /** Adds {@code key} or replaces its proxy. The expiry is never extended, so no proxy can keep a client. */
-    void putKey(RecordKey key, @Nullable KnownProxy proxy) {
-        Entry entry = findEntry(key);
-        long expiryMillis = entry != null
-                ? entry.expiryMillis()
-                : environment.clock().getMonotonicMillis()
-                        + environment.random().nextLong(MIN_RETENTION_MILLIS, MAX_RETENTION_MILLIS);
-        entries.put(key, new Entry(expiryMillis, proxy));
+    /** Adds, renews or removes {@code key}. Only replicas can state a referral, so no proxy can keep a client. */
+    void putReferral(RecordKey key, Referral referral) {
+        // Removed first, so that the entry becomes the newest.
+        Entry entry = Objects.requireNonNullElseGet(entries.remove(key), Entry::new);
+        if (referral.isHot()) {
+            entry.referral = referral;
+            entry.stated = true;
+            putEntry(key, entry, RETENTION_MILLIS);
+        }
     }
 
-    void removeKey(RecordKey key) {
-        entries.remove(key);
+    /** Adds {@code key} with {@link #ASSUMED_REFERRAL}, unless it is hot already. */
+    void assumeReferral(RecordKey key) {
+        if (findEntry(key) == null) {
+            putEntry(key, new Entry(), ASSUMED_RETENTION_MILLIS);
+        }
+    }
+
+    /** Does nothing unless {@code key} is hot. */
+    void putRoute(RecordKey key, Route route) {
+        Entry entry = findEntry(key);
+        if (entry != null) {
+            entry.route = route;
+        }
+    }
+
+    private void putEntry(RecordKey key, Entry entry, long retentionMillis) {
+        entry.expiryMillis = environment.clock().getMonotonicMillis() + retentionMillis;
+        entries.put(key, entry);
     }
 
     private @Nullable Entry findEntry(RecordKey key) {
@@ -57,7 +109,7 @@ final class HotKeys {
             return null;
         }
         long nowMillis = environment.clock().getMonotonicMillis();
-        entries.values().removeIf(entry -> entry.expiryMillis() <= nowMillis);
+        entries.values().removeIf(entry -> entry.expiryMillis <= nowMillis);
         return entries.get(key);
     }
 }

@@ -103,7 +103,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     public long handleResponse(Attempt attempt, Request request, Response response) {
         ReplicaGroups groups = getGroups();
         if (proxyAttempts.containsAttempt(attempt)) {
-            proxyAttempts.recordResponse(attempt, request, response, groups);
+            proxyAttempts.recordResponse(attempt, response, groups);
         } else {
             tally.recordResponse(attempt, request, response);
             proxyAttempts.observeDirectResponse(attempt, response, groups);
@@ -288,7 +288,6 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (!finished) {
             finished = true;
             context.retainedRecords().endLookup(target.getKey());
-            proxyAttempts.recordResult(confirmed);
             scheduler.stop();
             saveTimer.cancel();
             callback.accept(result);

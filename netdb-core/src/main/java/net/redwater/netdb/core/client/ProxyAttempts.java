@@ -1,17 +1,21 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.Set;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
-import net.redwater.netdb.core.attestation.ProxyRanking;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -19,47 +23,41 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
-/** The attempts of one lookup that go to proxies instead of replicas: when to make one, and to whom. */
+/** The attempts of one lookup that go to proxies instead of replicas: when to make one, and what its response proves. */
 final class ProxyAttempts {
-    private static final int MIN_RANK_LIMIT = 64;
-
-    /** One batch a second from each of this many proxies takes about half of a replica's 128 KB/s. */
-    private static final int MAX_RANK_LIMIT = 448;
-
-    private static final int FIRST_PROXY_COUNT = 2;
-    private static final int RETRY_PROXY_COUNT = 3;
-
-    /** The factor on the range of ranks to draw from, for each BUSY. More proxies lengthen everyone's batch window. */
-    private static final double WIDENING_PER_BUSY = 1.4;
-
-    /** The factor after each series of attempts, which escapes Sybils that have taken the first ranks. */
-    private static final double WIDENING_PER_SERIES = 4;
-
     /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
     private static final int MAX_CONSECUTIVE_COUNT = 3;
 
-    private static final int ASSUMED_WINDOW_MILLIS = 500;
-    private static final int CROWDED_WINDOW_MILLIS = 1200;
+    /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
+    private static final int DISTRUSTING_ANSWER_COUNT = 3;
+
+    /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
+    private static final int SENIOR_ONLY_ANSWER_COUNT = 2;
+
+    /** About the window that replicas with 128 KB/s impose. */
+    private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
+
     private static final long MIN_TRANSFER_MILLIS = 550;
+
+    /** {@code route} is the earlier one whose proxies and record the attempt reused, if any. */
+    private record SentQuery(ProxyQuery query, int proxyCount, HotKeys.@Nullable Route route) {}
 
     private final ClientContext context;
     private final RecordKey key;
     private final RoutingKey routingKey;
     private final ReplicaStates states;
     private final ReadTally tally;
-    private final BitSet attemptIndexes = new BitSet();
-    private final List<Contact> askedProxies = new ArrayList<>();
-    private HotKeys.@Nullable KnownProxy answeringProxy;
-    private double rankLimit = MIN_RANK_LIMIT;
-    private int windowMillis = ASSUMED_WINDOW_MILLIS;
+    private final ProxySelector selector;
+    private final Map<Integer, SentQuery> queriesByAttemptIndex = new HashMap<>();
+    private final Set<Contact> seniorOnlyProxies = new HashSet<>();
+    private int windowMillis;
     private int consecutiveCount;
     private boolean enabled;
-    private boolean referred;
 
     /** Whether no floodfill was left to ask, as in a small network. */
     private boolean exhausted;
 
-    private boolean firstReplyDistrusted;
+    private boolean distrusting;
     private @Nullable Attempt pendingAttempt;
 
     ProxyAttempts(ClientContext context, RecordKey key, RoutingKey routingKey, ReplicaStates states, ReadTally tally) {
@@ -68,53 +66,36 @@ final class ProxyAttempts {
         this.routingKey = routingKey;
         this.states = states;
         this.tally = tally;
-        enabled = context.hotKeys().isHot(key);
+        selector = new ProxySelector(context, routingKey);
+        Referral referral = context.hotKeys().getReferral(key);
+        enabled = referral.isHot() && context.environment().random().nextInt(100) < referral.proxiedPercent();
     }
 
     /** Returns the request to proxies, or null if {@code attempt} is to go to the replicas. */
     @Nullable
     Request createRequest(Attempt attempt, ReplicaGroups groups) {
-        List<Contact> proxies = enabled && consecutiveCount < MAX_CONSECUTIVE_COUNT
-                ? selectProxies(attempt, groups.getMembers())
-                : List.of();
-        if (proxies.isEmpty()) {
-            exhausted |= enabled && consecutiveCount < MAX_CONSECUTIVE_COUNT;
-            pendingAttempt = null;
-            consecutiveCount = 0;
-            return null;
-        }
-        consecutiveCount++;
-        attemptIndexes.set(attempt.index());
-        pendingAttempt = attempt;
-        askedProxies.addAll(proxies);
-        if (attemptIndexes.cardinality() % MAX_CONSECUTIVE_COUNT == 0) {
-            rankLimit *= WIDENING_PER_SERIES;
-        }
-        byte[] payload =
-                new ProxyQuery(routingKey, context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES)).encode();
-        // A liar needs no attestations, so it replies first, and the last relay cannot tell.
-        int replyCount = firstReplyDistrusted ? Math.min(RETRY_PROXY_COUNT, proxies.size()) : 1;
-        return new Request(
-                Request.Target.createAll(proxies, payload),
-                List.of(new Request.CompletionRule((1 << proxies.size()) - 1, replyCount)),
-                replyCount,
-                null,
-                false,
-                Request.MAX_TIMEOUT_MILLIS);
+        enabled |= attempt.index() > 0 && context.hotKeys().getReferral(key).isHot();
+        boolean due = enabled && consecutiveCount < MAX_CONSECUTIVE_COUNT;
+        Request request = due ? createProxyRequest(attempt, groups) : null;
+        exhausted |= due && request == null;
+        pendingAttempt = request == null ? null : attempt;
+        consecutiveCount = request == null ? 0 : consecutiveCount + 1;
+        return request;
     }
 
     boolean containsAttempt(Attempt attempt) {
-        return attemptIndexes.get(attempt.index());
+        return queriesByAttemptIndex.containsKey(attempt.index());
     }
 
     /** Returns whether the lookup has yet to make the attempts that cost no retry budget. */
     boolean hasFreeAttempts() {
         return enabled
                 && !exhausted
-                && (attemptIndexes.cardinality() < MAX_CONSECUTIVE_COUNT || pendingAttempt != null);
+                && (queriesByAttemptIndex.size() < (hasStatedReferral() ? MAX_CONSECUTIVE_COUNT : 1)
+                        || pendingAttempt != null);
     }
 
-    /** Allows for the batch window, the pacing of replies, and the round trips of query, attestation and pull. */
+    /** Allows for the batch window, the pacing of replies, and the round trips of query, spare and attestation. */
     long getHedgeDelayMillis(Attempt attempt) {
         return windowMillis * 7L / 4
                 + Math.max(MIN_TRANSFER_MILLIS, attempt.tunnel().getRoundTripMillis() * 5 / 4);
@@ -130,60 +111,58 @@ final class ProxyAttempts {
                         - context.getMonotonicMillis();
     }
 
-    /** Decides, after a response of the replicas, whether to turn to proxies. */
+    /** Decides, after a response of the replicas, whether this lookup and the identity's next ones turn to proxies. */
     void observeDirectResponse(Attempt attempt, Response response, ReplicaGroups groups) {
         if (context.membership().getTable().size() <= groups.getMembers().size()) {
             return; // Every floodfill is a replica.
         }
-        referred |= states.areReferring(groups);
         // Overloaded replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
         // from a senior, or Sybils could add three attempts to every lookup.
         boolean failed = response.timedOut()
                 || attempt.index() > 0
                 || (!response.refusals().isEmpty() && !haveQuorumsReplied(response, groups));
-        enabled |= referred
+        boolean referred = states.areReferring(groups)
                 || (failed && states.isAnyReferring(groups.senior()))
                 || (response.timedOut() && !states.hasAnyReply());
-        if (enabled && !context.hotKeys().isHot(key)) {
-            // The identity's other lookups need not wait for this one's result to spare the replicas.
-            context.hotKeys().putKey(key, null);
+        if (referred) {
+            context.hotKeys().assumeReferral(key);
         }
+        // A BUSY does not say which key causes the overload, so the referrals in any answers take precedence.
+        if (context.hotKeys().getReferral(key).isHot()) {
+            updateReferral(groups);
+        }
+        enabled = context.hotKeys().getReferral(key).isHot();
     }
 
     /** Adds the valid attestations in {@code response} to the tally. */
-    void recordResponse(Attempt attempt, Request request, Response response, ReplicaGroups groups) {
+    void recordResponse(Attempt attempt, Response response, ReplicaGroups groups) {
         if (attempt.equals(pendingAttempt)) {
             pendingAttempt = null;
         }
-        ProxyQuery query = ProxyQuery.decode(request.targets().get(0).payload());
-        rankLimit *= Math.pow(WIDENING_PER_BUSY, response.refusals().size());
+        selector.recordResponse(response);
+        SentQuery sent = Objects.requireNonNull(queriesByAttemptIndex.get(attempt.index()));
+        List<Contact> honestProxies = new ArrayList<>();
         for (Response.Reply reply : response.replies()) {
             if (reply.attachment() == null) {
-                rankLimit *=
-                        DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.Busy ? WIDENING_PER_BUSY : 1;
-            } else if (recordAnswer(attempt, query, reply.floodfill(), reply.attachment(), groups)) {
-                // If these attestations do not suffice, only the missing replicas or their silence can help (R6).
-                consecutiveCount = MAX_CONSECUTIVE_COUNT;
-                if (tally.getVerdict(groups, false) == ReadTally.Verdict.CONFIRMED) {
-                    return;
-                }
-            } else {
-                firstReplyDistrusted = true;
+                continue;
+            }
+            if (!recordAnswer(attempt, sent, reply.floodfill(), reply.attachment(), groups)) {
+                continue;
+            }
+            honestProxies.add(reply.floodfill());
+            if (tally.getVerdict(groups, false) != ReadTally.Verdict.INCOMPLETE) {
+                saveRoute(attempt, sent, honestProxies);
+                return;
             }
         }
-        // The last relay responded early, so it took one of these replies for an answer.
-        firstReplyDistrusted |= !response.timedOut()
-                && response.replies().size() + response.refusals().size()
-                        < request.targets().size();
+        if (seniorOnlyProxies.size() >= SENIOR_ONLY_ANSWER_COUNT || !seniorOnlyProxies.containsAll(honestProxies)) {
+            // Valid attestations do not suffice, so only the missing replicas or their silence can help (R6).
+            consecutiveCount = MAX_CONSECUTIVE_COUNT;
+        }
     }
 
-    /** Lets the identity's next lookup of the key start where this one succeeded. */
-    void recordResult(boolean confirmed) {
-        if (confirmed && (referred || answeringProxy != null)) {
-            context.hotKeys().putKey(key, answeringProxy);
-        } else if (enabled && !referred) {
-            context.hotKeys().removeKey(key);
-        }
+    private boolean hasStatedReferral() {
+        return context.hotKeys().isStated(key);
     }
 
     private static boolean haveQuorumsReplied(Response response, ReplicaGroups groups) {
@@ -192,44 +171,106 @@ final class ProxyAttempts {
                 response.replies().stream().map(Response.Reply::floodfill).toList()::contains);
     }
 
-    private List<Contact> selectProxies(Attempt attempt, List<Contact> replicas) {
-        ProxyRanking ranking = new ProxyRanking(context.membership().getTable(), routingKey);
-        Predicate<Contact> isEligible =
-                proxy -> !replicas.contains(proxy) && !askedProxies.contains(proxy) && attempt.canReach(proxy);
-        HotKeys.KnownProxy known = context.hotKeys().findProxy(key);
-        if (known != null && askedProxies.isEmpty()) {
-            rankLimit = Math.max(rankLimit, ranking.getRank(known.contact()));
-            windowMillis = known.windowMillis();
-            if (known.tunnel().equals(attempt.tunnel()) && isEligible.test(known.contact())) {
-                return List.of(known.contact());
-            }
+    private @Nullable Request createProxyRequest(Attempt attempt, ReplicaGroups groups) {
+        Referral referral = context.hotKeys().getReferral(key);
+        int proxyCount = (referral.isHot() ? referral : HotKeys.ASSUMED_REFERRAL).proxyCount();
+        HotKeys.Route lastRoute =
+                queriesByAttemptIndex.isEmpty() ? context.hotKeys().findRoute(key) : null;
+        HotKeys.Route route = lastRoute != null
+                        && lastRoute.tunnel().equals(attempt.tunnel())
+                        && !ProxySelector.isOutgrown(lastRoute, proxyCount)
+                ? lastRoute
+                : null;
+        int answerCount = distrusting ? DISTRUSTING_ANSWER_COUNT : lastRoute == null ? 1 : lastRoute.answerCount();
+        // With a surplus proxy the nearer ones serve the lookup. For a key that may be cold, it would cost a whole
+        // batch.
+        int drawCount = answerCount + (hasStatedReferral() ? 1 : 0);
+        ProxySelector.Selection selection = selector.selectProxies(
+                attempt,
+                groups.getMembers(),
+                proxyCount,
+                route == null ? List.of() : route.proxies(),
+                answerCount,
+                drawCount);
+        int primaryCount = selection.primaries().size();
+        if (primaryCount == 0) {
+            return null;
         }
-        if (!askedProxies.isEmpty() && rankLimit > MIN_RANK_LIMIT) {
-            // The crowd is spreading and windows are growing. An early hedge would take a second proxy's capacity.
-            windowMillis = CROWDED_WINDOW_MILLIS;
-        }
-        int count = askedProxies.size() < FIRST_PROXY_COUNT ? FIRST_PROXY_COUNT : RETRY_PROXY_COUNT;
-        return ranking.drawProxies(
-                context.environment().random(),
-                firstReplyDistrusted ? RETRY_PROXY_COUNT + 1 : count,
-                Math.min(rankLimit, MAX_RANK_LIMIT),
-                isEligible);
+        int replyCount = Math.min(answerCount, primaryCount);
+        ProxyQuery query = new ProxyQuery(
+                routingKey,
+                context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES),
+                route == null || route.record() == null
+                        ? VersionStamp.NONE
+                        : route.record().getStamp(),
+                100 * replyCount / primaryCount);
+        List<Request.Target> targets = selection.createTargets(query.encode());
+        queriesByAttemptIndex.put(attempt.index(), new SentQuery(query, proxyCount, route));
+        windowMillis = route == null
+                ? Math.max(windowMillis, proxyCount * ASSUMED_WINDOW_MILLIS_PER_PROXY)
+                : route.windowMillis();
+        return new Request(
+                targets,
+                List.of(new Request.CompletionRule((1 << targets.size()) - 1, replyCount)),
+                replyCount,
+                null,
+                false,
+                Request.MAX_TIMEOUT_MILLIS);
     }
 
+    /** Returns whether {@code attachment} is a valid answer. */
     private boolean recordAnswer(
-            Attempt attempt, ProxyQuery query, Contact proxy, byte[] attachment, ReplicaGroups groups) {
+            Attempt attempt, SentQuery sent, Contact proxy, byte[] attachment, ReplicaGroups groups) {
         ProxyAnswer answer;
         try {
             answer = ProxyAnswer.decode(attachment);
         } catch (MalformedMessageException exception) {
+            distrusting = true;
             return false;
         }
         Map<Contact, DirectoryReply.Answer> answers = answer.verifyAnswers(
-                context.environment().crypto(), context.network().parameters().networkId(), query, groups.getMembers());
-        if (!tally.recordAttestedAnswers(attempt, answers, answer.record())) {
+                context.environment().crypto(),
+                context.network().parameters().networkId(),
+                sent.query(),
+                groups.getMembers());
+        SignedRecord knownRecord = sent.route() == null ? null : sent.route().record();
+        byte[] record = answer.record().length == 0 && knownRecord != null ? knownRecord.getBytes() : answer.record();
+        if (!tally.recordAttestedAnswers(attempt, answers, record)) {
+            // An honest proxy whose batch failed sends no attestations. Asking more proxies would add to the cause.
+            distrusting |= !answer.attestations().isEmpty();
             return false;
         }
-        answeringProxy = new HotKeys.KnownProxy(proxy, attempt.tunnel(), answer.windowMillis());
+        windowMillis = answer.windowMillis();
+        updateReferral(groups);
+        if (ProxyAnswer.hasOnlySeniorQuorum(groups, answers.keySet())
+                && seniorOnlyProxies.add(proxy)
+                && seniorOnlyProxies.size() == SENIOR_ONLY_ANSWER_COUNT) {
+            groups.closest().stream()
+                    .map(states::getState)
+                    .filter(state -> state.reply == null && state.getMissCount() == 0)
+                    .forEach(state -> state.recordMiss(attempt));
+        }
         return true;
+    }
+
+    private void updateReferral(ReplicaGroups groups) {
+        ReferralVote.findReferral(groups, states)
+                .ifPresent(referral -> context.hotKeys().putReferral(key, referral));
+    }
+
+    /** Lets the identity's next lookup of the key start where this one succeeded. */
+    private void saveRoute(Attempt attempt, SentQuery sent, List<Contact> proxies) {
+        context.hotKeys()
+                .putRoute(
+                        key,
+                        new HotKeys.Route(
+                                attempt.tunnel(),
+                                proxies,
+                                sent.route() == null
+                                        ? sent.proxyCount()
+                                        : sent.route().proxyCount(),
+                                seniorOnlyProxies.containsAll(proxies) ? SENIOR_ONLY_ANSWER_COUNT : 1,
+                                windowMillis,
+                                tally.getNewestRecord()));
     }
 }

@@ -65,7 +65,9 @@ final class ReplicaState {
 
     /** Returns whether the reply suggests asking proxies. An overloaded replica has bandwidth only for BUSY. */
     boolean isReferring() {
-        return isBusy() || (reply instanceof DirectoryReply.Answer answer && answer.referral());
+        return isBusy()
+                || (reply instanceof DirectoryReply.Answer answer
+                        && answer.referral().isHot());
     }
 
     /** Keeps {@code newReply}, unless the reply to a later attempt has overtaken it. */

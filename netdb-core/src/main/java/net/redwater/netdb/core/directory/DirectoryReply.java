@@ -18,7 +18,7 @@ public sealed interface DirectoryReply {
                     new Answer(
                             VersionStamp.read(reader),
                             code == Answer.PROVISIONAL_CODE,
-                            reader.getRemaining() > 0 && reader.readBoolean());
+                            reader.getRemaining() > 0 ? Referral.read(reader) : Referral.NONE);
                 case Stored.CODE -> new Stored();
                 case NotReady.CODE -> new NotReady();
                 case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
@@ -36,23 +36,22 @@ public sealed interface DirectoryReply {
 
     /**
      * The newest version that the replica holds durably, or {@link VersionStamp#NONE}. It is {@code provisional} if the
-     * replica caught up without a full quorum or may be cut off; such answers never make a confirmed result. With
-     * {@code referral}, the key is over its fair share, and the client should ask proxies from now on.
+     * replica caught up without a full quorum or may be cut off; such answers never make a confirmed result.
      */
-    record Answer(VersionStamp stamp, boolean provisional, boolean referral) implements DirectoryReply {
+    record Answer(VersionStamp stamp, boolean provisional, Referral referral) implements DirectoryReply {
         private static final int CODE = 1;
         private static final int PROVISIONAL_CODE = 2;
 
         public Answer(VersionStamp stamp, boolean provisional) {
-            this(stamp, provisional, false);
+            this(stamp, provisional, Referral.NONE);
         }
 
         @Override
         public byte[] encode() {
             ByteWriter writer = new ByteWriter(1 + VersionStamp.BYTES).writeU8(provisional ? PROVISIONAL_CODE : CODE);
             stamp.write(writer);
-            if (referral) {
-                writer.writeBoolean(true);
+            if (!referral.equals(Referral.NONE)) {
+                referral.write(writer);
             }
             return writer.toByteArray();
         }

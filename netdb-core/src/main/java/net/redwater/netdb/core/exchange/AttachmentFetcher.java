@@ -25,15 +25,22 @@ final class AttachmentFetcher {
         final SentQuery query;
         final long token;
         final long hedgeDelayMillis;
+
+        /** A pull that is sent earlier waits at the target, so it counts as sent at this time. */
+        final long earliestPullMillis;
+
         final BlobAssembler assembler = new BlobAssembler();
+        final boolean announced;
         int pullCount;
         long pulledAtMillis;
         byte @Nullable [] attachment;
 
-        Offer(SentQuery query, long token, long hedgeDelayMillis) {
+        Offer(SentQuery query, ReplyDatagram reply, long hedgeDelayMillis) {
             this.query = query;
-            this.token = token;
+            token = reply.nonce();
             this.hedgeDelayMillis = hedgeDelayMillis;
+            earliestPullMillis = query.sentAtMillis() + reply.attachmentDelayMillis();
+            announced = reply.attachmentDelayMillis() > 0;
         }
     }
 
@@ -43,9 +50,9 @@ final class AttachmentFetcher {
         this.timing = timing;
     }
 
-    void addOffer(SentQuery query, long token, long nowMillis) {
+    void addOffer(SentQuery query, ReplyDatagram reply, long nowMillis) {
         if (offers.size() < attachmentLimit + MAX_HEDGED_PULLS) {
-            offers.add(new Offer(query, token, timing.getPullHedgeDelayMillis(nowMillis - query.sentAtMillis())));
+            offers.add(new Offer(query, reply, timing.getPullHedgeDelayMillis(nowMillis - query.sentAtMillis())));
         }
     }
 
@@ -70,14 +77,14 @@ final class AttachmentFetcher {
             if (offer.attachment != null) {
                 continue;
             }
-            if (offer.pullCount == 0 || nowMillis >= offer.pulledAtMillis + timing.retransmitDelayMillis()) {
+            if (offer.pullCount == 0 || nowMillis >= offer.pulledAtMillis + getRetransmitDelayMillis(offer)) {
                 if (offer.pullCount == FragmentRequest.MAX_COUNT_PER_BLOB) {
                     continue;
                 }
                 sendPull(offer, nowMillis);
             }
             boolean timely = offer.pullCount == 1 && nowMillis < offer.pulledAtMillis + offer.hedgeDelayMillis;
-            long delayMillis = timely ? offer.hedgeDelayMillis : timing.retransmitDelayMillis();
+            long delayMillis = timely ? offer.hedgeDelayMillis : getRetransmitDelayMillis(offer);
             nextDeadlineMillis = Math.min(nextDeadlineMillis, offer.pulledAtMillis + delayMillis);
             missingCount -= timely ? 1 : 0;
         }
@@ -106,9 +113,14 @@ final class AttachmentFetcher {
         return null;
     }
 
+    /** An announced delay is an estimate, so such an attachment is awaited for longer. */
+    private long getRetransmitDelayMillis(Offer offer) {
+        return timing.retransmitDelayMillis() << (offer.announced ? offer.pullCount - 1 : 0);
+    }
+
     private void sendPull(Offer offer, long nowMillis) {
         offer.pullCount++;
-        offer.pulledAtMillis = nowMillis;
+        offer.pulledAtMillis = Math.max(nowMillis, offer.earliestPullMillis);
         FragmentRequest pull =
                 new FragmentRequest(offer.query.getQueryId(), offer.token, offer.assembler.getMissingMask());
         transport.send(offer.query.endpoint(), pull.encode(DatagramType.PULL));

@@ -116,7 +116,7 @@ final class FanOut implements Cancellable {
         }
         replies.add(new FanOutResult.SealedReply(query.targetIndex(), reply.nonce(), reply.ciphertext(), null));
         if (reply.hasAttachment()) {
-            attachments.addOffer(query, reply.nonce(), environment.clock().getMonotonicMillis());
+            attachments.addOffer(query, reply, environment.clock().getMonotonicMillis());
         }
         if (uploads != null) {
             // This reply waited for a flood and a disk write, so it is no sample of the round trip.

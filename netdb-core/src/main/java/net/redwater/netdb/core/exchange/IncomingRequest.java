@@ -24,6 +24,12 @@ public interface IncomingRequest {
      */
     void reply(byte[] payload, byte @Nullable [] attachment);
 
+    /**
+     * Sends an empty reply that offers an attachment expected in {@code delayMillis}, which a later {@link #reply} with
+     * an empty payload supplies. The pull arrives meanwhile, so the attachment costs no round trip of its own.
+     */
+    void announceAttachment(long delayMillis);
+
     /** Answers with a reply that does not count toward the completion rules. Under overload it may be omitted. */
     void refuse(byte[] payload);
 

@@ -36,6 +36,8 @@ final class ServedQuery implements IncomingRequest {
     private boolean refused;
     private boolean excludedFromRules;
     private int pullCount;
+    private boolean attachmentPending;
+    private @Nullable FragmentRequest waitingPull;
     private @Nullable PendingUpload pendingUpload;
 
     private record PendingUpload(UploadCipher cipher, BlobAssembler assembler, Consumer<byte[]> callback) {}
@@ -90,12 +92,21 @@ final class ServedQuery implements IncomingRequest {
 
     @Override
     public void reply(byte[] payload, byte @Nullable [] attachment) {
-        sendReply(false, payload, attachment);
+        if (!attachmentPending) {
+            sendReply(false, payload, attachment, 0);
+        } else if (attachment != null) {
+            supplyAttachment(attachment);
+        }
+    }
+
+    @Override
+    public void announceAttachment(long delayMillis) {
+        sendReply(false, new byte[0], null, Math.max(1, delayMillis));
     }
 
     @Override
     public void refuse(byte[] payload) {
-        sendReply(true, payload, null);
+        sendReply(true, payload, null, 0);
     }
 
     @Override
@@ -127,12 +138,12 @@ final class ServedQuery implements IncomingRequest {
     }
 
     void handlePull(FragmentRequest pull) {
-        if (attachment != null && pull.token() == token && pullCount < FragmentRequest.MAX_COUNT_PER_BLOB) {
+        if ((attachment != null || attachmentPending)
+                && pull.token() == token
+                && pullCount < FragmentRequest.MAX_COUNT_PER_BLOB) {
             pullCount++;
-            getFlow().recordPull();
-            // Sealed on demand, because most offers are never pulled. Repeating it yields the same ciphertext.
-            byte[] ciphertext = cipher.sealAttachment(environment.crypto(), token, attachment);
-            pull.sendFragments(environment.transport(), source, DatagramType.ATTACHMENT, ciphertext);
+            waitingPull = pull;
+            serveWaitingPull();
         }
     }
 
@@ -153,7 +164,27 @@ final class ServedQuery implements IncomingRequest {
         }
     }
 
-    private void sendReply(boolean refused, byte[] payload, byte @Nullable [] offeredAttachment) {
+    private void supplyAttachment(byte[] announcedAttachment) {
+        Request.requireInRange("attachment length", announcedAttachment.length, 0, Request.MAX_BLOB_BYTES);
+        attachmentPending = false;
+        attachment = announcedAttachment;
+        memoryAccount.accept(announcedAttachment.length);
+        getFlow().chargeOffer(announcedAttachment.length + CryptoSuite.TAG_BYTES);
+        serveWaitingPull();
+    }
+
+    private void serveWaitingPull() {
+        if (attachment != null && waitingPull != null) {
+            getFlow().recordPull();
+            // Sealed on demand, because most offers are never pulled. Repeating it yields the same ciphertext.
+            byte[] ciphertext = cipher.sealAttachment(environment.crypto(), token, attachment);
+            waitingPull.sendFragments(environment.transport(), source, DatagramType.ATTACHMENT, ciphertext);
+            waitingPull = null;
+        }
+    }
+
+    private void sendReply(
+            boolean refused, byte[] payload, byte @Nullable [] offeredAttachment, long attachmentDelayMillis) {
         int attachmentLength = offeredAttachment == null ? 0 : offeredAttachment.length;
         Request.requireInRange("reply payload length", payload.length, 0, maxReplyPayloadBytes);
         Request.requireInRange("attachment length", attachmentLength, 0, Request.MAX_BLOB_BYTES);
@@ -163,8 +194,15 @@ final class ServedQuery implements IncomingRequest {
         }
         byte[] ciphertext = cipher.sealReply(environment.crypto(), token, payload);
         boolean deferred = environment.clock().getMonotonicMillis() > receivedAtMillis;
+        attachmentPending = attachmentDelayMillis > 0;
         replyDatagram = new ReplyDatagram(
-                        queryId, refused || excludedFromRules, offeredAttachment != null, deferred, token, ciphertext)
+                        queryId,
+                        refused || excludedFromRules,
+                        offeredAttachment != null || attachmentPending,
+                        deferred,
+                        attachmentDelayMillis,
+                        token,
+                        ciphertext)
                 .encode();
         attachment = offeredAttachment;
         this.refused = refused;

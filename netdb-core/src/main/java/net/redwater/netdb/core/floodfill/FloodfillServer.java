@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.attestation.ProxyServer;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
@@ -128,18 +129,15 @@ public final class FloodfillServer implements RequestHandler {
         ReadinessTracker readinessTracker =
                 new ReadinessTracker(environment, network.parameters(), membership, placement, reconciler);
         Flooder flooder = new Flooder(directChannel, placement);
-        ReferralPolicy referralPolicy =
-                new ReferralPolicy(environment.clock(), loadControl, membership, maxKeyQueriesPerSecond);
-        Attester attester = new Attester(
-                environment,
-                network.parameters().networkId(),
-                identity.signingKeyPair(),
-                Math.min(loadControl.getBytesPerMilli(), Attester.computeEquivalentBandwidth(maxKeyQueriesPerSecond)));
+        KeyCapacity capacity = new KeyCapacity(loadControl.getBytesPerMilli() * 1000, maxKeyQueriesPerSecond);
+        ReferralPolicy referralPolicy = new ReferralPolicy(environment.clock(), loadControl, membership, capacity);
+        Attester attester =
+                new Attester(environment, network.parameters().networkId(), identity.signingKeyPair(), capacity);
         return new Replica(
                 store,
                 readinessTracker,
                 new LookupHandler(environment.metrics(), store, readinessTracker, placement, referralPolicy, attester),
-                new ProxyServer(environment, network, membership, directChannel, loadControl),
+                new ProxyServer(environment, network, membership, directChannel, capacity),
                 new StoreHandler(environment, loadControl, admission, placement, store, flooder),
                 new ReconciliationHandler(environment.crypto(), placement, store));
     }

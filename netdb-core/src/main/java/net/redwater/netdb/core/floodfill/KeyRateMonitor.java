@@ -2,31 +2,78 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.HashMap;
 import java.util.Map;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.Endpoint;
 
-/** Finds the keys that are queried above a fixed rate, whatever the bandwidth allows. */
+/** Estimates the lookup rates of frequent keys over the last second, whether the lookups are direct or proxied. */
 final class KeyRateMonitor {
-    private static final long WINDOW_MILLIS = 500;
+    private static final long WINDOW_MILLIS = 1000;
 
-    /** A key at any significant share of the queries is among the first of each window. */
+    /** A key at any significant share of the queries is among the first of a window, and then stays. */
     private static final int MAX_KEY_COUNT = 256;
 
-    private final long maxQueriesPerWindow;
-    private final Map<RoutingKey, Integer> queryCounts = new HashMap<>();
-    private long windowIndex;
+    private static final double MIN_RETAINED_FRACTION = 1.0 / 8;
 
-    KeyRateMonitor(int maxQueriesPerSecond) {
-        maxQueriesPerWindow = maxQueriesPerSecond * WINDOW_MILLIS / 1000;
+    private static final class Entry {
+        final Map<Endpoint, Integer> countsByProxy = new HashMap<>();
+        int previousCount;
+        int currentCount;
     }
 
-    /** Counts a query, and returns whether its key has exceeded the rate in the current window. */
-    boolean recordQuery(RoutingKey routingKey, long nowMillis) {
-        long currentIndex = Math.floorDiv(nowMillis, WINDOW_MILLIS);
-        if (currentIndex != windowIndex) {
-            windowIndex = currentIndex;
-            queryCounts.clear();
+    private final int limitPerSecond;
+    private final Map<RoutingKey, Entry> entries = new HashMap<>();
+    private long windowIndex;
+
+    /** {@code limitPerSecond} is the rate above which a key is hot. */
+    KeyRateMonitor(int limitPerSecond) {
+        this.limitPerSecond = limitPerSecond;
+    }
+
+    /** Counts a direct lookup, and returns its key's lookups per second. */
+    double recordLookup(RoutingKey routingKey, long nowMillis) {
+        return addLookups(getEntry(routingKey, nowMillis), 1, nowMillis);
+    }
+
+    /**
+     * Counts the lookups that {@code proxy} claims to have received, and returns their key's lookups per second. The
+     * claims of one proxy count only up to the limit, so that it cannot make a key hot by itself.
+     */
+    double recordProxiedLookups(RoutingKey routingKey, Endpoint proxy, int claimedCount, long nowMillis) {
+        Entry entry = getEntry(routingKey, nowMillis);
+        int acceptedCount = 0;
+        if (entry.countsByProxy.size() < 2 * Referral.MAX_PROXY_COUNT) {
+            acceptedCount = Math.min(claimedCount, limitPerSecond - entry.countsByProxy.getOrDefault(proxy, 0));
+            entry.countsByProxy.merge(proxy, acceptedCount, Integer::sum);
         }
-        return (queryCounts.size() < MAX_KEY_COUNT || queryCounts.containsKey(routingKey))
-                && queryCounts.merge(routingKey, 1, Integer::sum) > maxQueriesPerWindow;
+        return addLookups(entry, acceptedCount, nowMillis);
+    }
+
+    private static double addLookups(Entry entry, int count, long nowMillis) {
+        entry.currentCount += count;
+        double elapsedFraction = (double) Math.floorMod(nowMillis, WINDOW_MILLIS) / WINDOW_MILLIS;
+        return entry.currentCount + entry.previousCount * (1 - elapsedFraction);
+    }
+
+    private Entry getEntry(RoutingKey routingKey, long nowMillis) {
+        advanceWindow(Math.floorDiv(nowMillis, WINDOW_MILLIS));
+        return entries.size() < MAX_KEY_COUNT || entries.containsKey(routingKey)
+                ? entries.computeIfAbsent(routingKey, unused -> new Entry())
+                : new Entry();
+    }
+
+    private void advanceWindow(long currentIndex) {
+        if (currentIndex == windowIndex) {
+            return;
+        }
+        entries.values()
+                .removeIf(entry ->
+                        currentIndex != windowIndex + 1 || entry.currentCount < limitPerSecond * MIN_RETAINED_FRACTION);
+        for (Entry entry : entries.values()) {
+            entry.previousCount = entry.currentCount;
+            entry.currentCount = 0;
+            entry.countsByProxy.clear();
+        }
+        windowIndex = currentIndex;
     }
 }

@@ -5,11 +5,13 @@ import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.Attester;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Metrics;
+import org.jspecify.annotations.Nullable;
 
 /** Answers clients and proxies with the stamp of the newest durable record, and offers the record as the attachment. */
 final class LookupHandler {
@@ -43,18 +45,18 @@ final class LookupHandler {
 
     void handleLookup(IncomingRequest request) {
         LookupQuery query = LookupQuery.decode(request.getPayload());
-        ReferralPolicy.Action action = referralPolicy.selectAction(query.routingKey());
-        if (action == ReferralPolicy.Action.SHED) {
+        SignedRecord record = store.findRecord(query.routingKey());
+        Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
+        if (referral.isHot() && referralPolicy.shouldShedHotKey()) {
             request.shedQuery();
             return;
         }
-        boolean referral = action == ReferralPolicy.Action.ANSWER_AND_REFER;
-        answerQuery(request, query, answer -> {
+        answerQuery(request, query, record, referral, answer -> {
             answerCounter.increment();
-            if (referral) {
+            if (referral.isHot()) {
                 referralCounter.increment();
             }
-            return new DirectoryReply.Answer(answer.stamp(), answer.provisional(), referral).encode();
+            return answer.encode();
         });
     }
 
@@ -64,16 +66,20 @@ final class LookupHandler {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }
-        referralPolicy.recordAttestQuery(query.challenge().routingKey());
-        answerQuery(request, query.toLookupQuery(), answer -> {
+        SignedRecord record = store.findRecord(query.challenge().routingKey());
+        Referral referral = referralPolicy.recordAttestQuery(query, request.getSource(), record);
+        answerQuery(request, query.toLookupQuery(), record, referral, answer -> {
             attestationCounter.increment();
-            return attester.createReply(request.getSource(), query.challenge(), answer);
+            return attester.createReply(query.challenge(), answer);
         });
     }
 
     private void answerQuery(
-            IncomingRequest request, LookupQuery query, Function<DirectoryReply.Answer, byte[]> encoder) {
-        SignedRecord record = store.findRecord(query.routingKey());
+            IncomingRequest request,
+            LookupQuery query,
+            @Nullable SignedRecord record,
+            Referral referral,
+            Function<DirectoryReply.Answer, byte[]> encoder) {
         Readiness readiness = readinessTracker.getReadiness(query.routingKey(), record != null);
         if (readiness == Readiness.NOT_READY) {
             notReadyCounter.increment();
@@ -89,7 +95,7 @@ final class LookupHandler {
         }
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         request.reply(
-                encoder.apply(new DirectoryReply.Answer(stamp, readiness == Readiness.PROVISIONAL)),
+                encoder.apply(new DirectoryReply.Answer(stamp, readiness == Readiness.PROVISIONAL, referral)),
                 record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 }

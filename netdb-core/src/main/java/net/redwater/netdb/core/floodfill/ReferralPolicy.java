@@ -1,25 +1,18 @@
 package net.redwater.netdb.core.floodfill;
 
-import java.util.HashMap;
-import java.util.Map;
+import net.redwater.netdb.core.attestation.AttestQuery;
+import net.redwater.netdb.core.attestation.KeyCapacity;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
-import net.redwater.netdb.core.overload.TrafficClass;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
 
-/** Decides for which keys a replica sends clients to proxies: those recently over their fair share or the rate limit. */
+/** Decides how much of a key's load a replica sends to how many proxies, and when it refuses the key's lookups. */
 final class ReferralPolicy {
-    /** What to do with one lookup query. */
-    enum Action {
-        ANSWER,
-        ANSWER_AND_REFER,
-        SHED
-    }
-
-    /** Congestion comes in bursts, and a client needs the referrals of several replicas at once. */
-    private static final long REFERRAL_MILLIS = 5000;
-
     /** A longer queue makes replies late, and the resulting hedges and retransmissions displace the attestations. */
     private static final long MAX_QUEUE_DELAY_MILLIS = 50;
 
@@ -28,58 +21,58 @@ final class ReferralPolicy {
     /** In a smaller table there are too few proxies to do better than the replicas. */
     private static final int MIN_SHEDDING_TABLE_SIZE = 48;
 
-    private static final int MAX_KEY_COUNT = 64;
-
-    private static final class HotKey {
-        long referredUntilMillis;
-        long shedUntilMillis = Long.MIN_VALUE;
-        long proxiedUntilMillis = Long.MIN_VALUE;
-    }
-
     private final Clock clock;
     private final LoadControl loadControl;
     private final MembershipView membership;
+    private final KeyCapacity capacity;
     private final KeyRateMonitor rateMonitor;
-    private final Map<RoutingKey, HotKey> hotKeys = new HashMap<>();
+    private long shedUntilMillis = Long.MIN_VALUE;
 
-    ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership, int maxKeyQueriesPerSecond) {
+    ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership, KeyCapacity capacity) {
         this.clock = clock;
         this.loadControl = loadControl;
         this.membership = membership;
-        rateMonitor = new KeyRateMonitor(maxKeyQueriesPerSecond);
+        this.capacity = capacity;
+        rateMonitor = new KeyRateMonitor(capacity.getDirectRate());
     }
 
-    Action selectAction(RoutingKey routingKey) {
+    /** Counts a direct lookup of {@code record}, which is null for a missing key, and returns the referral for it. */
+    Referral recordLookup(RoutingKey routingKey, @Nullable SignedRecord record) {
+        return createReferral(rateMonitor.recordLookup(routingKey, clock.getMonotonicMillis()), record);
+    }
+
+    /** Counts the lookups that {@code proxy} reports, and returns the referral for its batch. */
+    Referral recordAttestQuery(AttestQuery query, Endpoint proxy, @Nullable SignedRecord record) {
+        return createReferral(
+                rateMonitor.recordProxiedLookups(
+                        query.challenge().routingKey(), proxy, query.lookupCount(), clock.getMonotonicMillis()),
+                record);
+    }
+
+    /** Returns whether to refuse a direct lookup of a hot key. */
+    boolean shouldShedHotKey() {
         long nowMillis = clock.getMonotonicMillis();
-        boolean overLimit = rateMonitor.recordQuery(routingKey, nowMillis)
-                || loadControl.getShare(TrafficClass.LOOKUP).isOverFairShare(routingKey.suffix());
-        if (!overLimit && hotKeys.isEmpty()) {
-            return Action.ANSWER;
-        }
-        hotKeys.values().removeIf(entry -> Math.max(entry.referredUntilMillis, entry.proxiedUntilMillis) <= nowMillis);
-        if (overLimit && hotKeys.size() < MAX_KEY_COUNT) {
-            hotKeys.computeIfAbsent(routingKey, unused -> new HotKey()).referredUntilMillis =
-                    nowMillis + REFERRAL_MILLIS;
-        }
-        HotKey hotKey = hotKeys.get(routingKey);
-        if (hotKey == null) {
-            return Action.ANSWER;
-        }
         if (loadControl.getQueueDelayMillis() > MAX_QUEUE_DELAY_MILLIS
                 && membership.getTable().size() >= MIN_SHEDDING_TABLE_SIZE) {
-            hotKey.shedUntilMillis = nowMillis + SHEDDING_MILLIS;
+            shedUntilMillis = nowMillis + SHEDDING_MILLIS;
         }
-        if (nowMillis < hotKey.shedUntilMillis) {
-            return Action.SHED;
-        }
-        return nowMillis < hotKey.referredUntilMillis ? Action.ANSWER_AND_REFER : Action.ANSWER;
+        return nowMillis < shedUntilMillis;
     }
 
-    /** Keeps a hot key sheddable while its crowd is at the proxies, because that crowd can return all at once. */
-    void recordAttestQuery(RoutingKey routingKey) {
-        HotKey hotKey = hotKeys.get(routingKey);
-        if (hotKey != null) {
-            hotKey.proxiedUntilMillis = clock.getMonotonicMillis() + REFERRAL_MILLIS;
+    /**
+     * At n times the limit, an n-th of the limit stays direct. So a key just above the limit is hardly slowed, and the
+     * direct lookups of a hotter one make room for its attestations.
+     */
+    private Referral createReferral(double lookupsPerSecond, @Nullable SignedRecord record) {
+        double loadFactor = lookupsPerSecond / capacity.getDirectRate();
+        if (loadFactor <= 1) {
+            return Referral.NONE;
         }
+        double proxiedFraction = 1 - 1 / (loadFactor * loadFactor);
+        double proxyCount = lookupsPerSecond
+                * proxiedFraction
+                / capacity.getPlannedProxyRate(record == null ? 0 : record.getBytes().length);
+        return new Referral((int) Math.min(Referral.MAX_PROXY_COUNT, Math.ceil(proxyCount)), (int)
+                Math.round(100 * proxiedFraction));
     }
 }

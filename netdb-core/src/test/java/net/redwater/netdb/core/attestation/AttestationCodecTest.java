@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -21,9 +23,15 @@ class AttestationCodecTest {
     void messagesSurviveARoundTrip(@ForAll long seed) {
         RandomGenerator random = new SplittableRandom(seed);
         RoutingKey routingKey = new RoutingKey(random.nextLong(), random.nextLong());
-        ProxyQuery proxyQuery = new ProxyQuery(routingKey, generateBytes(random, ProxyQuery.NONCE_BYTES));
+        ProxyQuery proxyQuery = new ProxyQuery(
+                routingKey,
+                generateBytes(random, ProxyQuery.NONCE_BYTES),
+                new VersionStamp(seed, 2),
+                random.nextInt(101));
         AttestQuery attestQuery = new AttestQuery(
-                new Challenge(routingKey, generateBytes(random, MerkleTree.NODE_BYTES)), new VersionStamp(seed, 1));
+                new Challenge(routingKey, generateBytes(random, MerkleTree.NODE_BYTES)),
+                new VersionStamp(seed, 1),
+                random.nextInt(AttestQuery.MAX_LOOKUP_COUNT + 1));
         AttestReply reply = new AttestReply(generateAttestation(random), BatchWindow.clampMillis(seed));
         ProxyAnswer answer = generateAnswer(random);
 
@@ -75,8 +83,10 @@ class AttestationCodecTest {
 
     private static Attestation generateAttestation(RandomGenerator random) {
         return new Attestation(
-                new VersionStamp(random.nextLong(), random.nextLong()),
-                random.nextBoolean(),
+                new DirectoryReply.Answer(
+                        new VersionStamp(random.nextLong(), random.nextLong()),
+                        random.nextBoolean(),
+                        new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101))),
                 generateBytes(random, CryptoSuite.KEY_BYTES),
                 generateBytes(random, CryptoSuite.SIGNATURE_BYTES));
     }

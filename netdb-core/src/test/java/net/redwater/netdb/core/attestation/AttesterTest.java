@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.TestRecords;
@@ -14,27 +15,32 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.TestHost;
-import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
 class AttesterTest {
     private static final long NETWORK_ID = 7;
-    private static final DirectoryReply.Answer ANSWER = new DirectoryReply.Answer(new VersionStamp(5, 6), true);
+    private static final DirectoryReply.Answer ANSWER =
+            new DirectoryReply.Answer(new VersionStamp(5, 6), true, new Referral(7, 80));
 
     private final CryptoSuite crypto = new TestRecords("service").crypto;
     private final InMemoryNetwork network = new InMemoryNetwork(1, crypto);
     private final TestHost host = network.addHost();
     private final RouterIdentity identity = RouterIdentity.derive(crypto, new byte[32]);
     private final Contact replica = Contact.of(identity, host.getEndpoint());
-    private final Attester attester = new Attester(host.getEnvironment(), NETWORK_ID, identity.signingKeyPair(), 128);
-    private final ProxyQuery query = new ProxyQuery(new RoutingKey(1, 2), new byte[ProxyQuery.NONCE_BYTES]);
+    private final Attester attester =
+            new Attester(host.getEnvironment(), NETWORK_ID, identity.signingKeyPair(), new KeyCapacity(128_000, 4000));
+    private final ProxyQuery query =
+            new ProxyQuery(new RoutingKey(1, 2), new byte[ProxyQuery.NONCE_BYTES], VersionStamp.NONE, 100);
 
     @Test
     void attestationCountsOnlyForItsNetworkKeyNonceAndReplica() {
-        ProxyAnswer answer = createAnswer(requestAttestation(host.getEndpoint()).attestation());
-        ProxyQuery otherKey = new ProxyQuery(new RoutingKey(1, 3), query.nonce());
-        ProxyQuery otherNonce =
-                new ProxyQuery(query.routingKey(), host.getEnvironment().generateRandomBytes(ProxyQuery.NONCE_BYTES));
+        ProxyAnswer answer = createAnswer(requestAttestation(ANSWER).attestation());
+        ProxyQuery otherKey = new ProxyQuery(new RoutingKey(1, 3), query.nonce(), VersionStamp.NONE, 100);
+        ProxyQuery otherNonce = new ProxyQuery(
+                query.routingKey(),
+                host.getEnvironment().generateRandomBytes(ProxyQuery.NONCE_BYTES),
+                VersionStamp.NONE,
+                100);
         Contact otherReplica =
                 new Contact(new RecordKey(replica.getPosition(), 0, 0, 0), replica.encryptionKey(), replica.endpoint());
 
@@ -51,12 +57,14 @@ class AttesterTest {
     }
 
     @Test
-    void signatureCoversTheStampAndTheProvisionalFlag() {
-        Attestation signed = requestAttestation(host.getEndpoint()).attestation();
+    void signatureCoversEveryFieldOfTheAnswer() {
+        Attestation signed = requestAttestation(ANSWER).attestation();
 
-        for (Attestation altered : List.of(
-                new Attestation(VersionStamp.NONE, true, signed.publicKey(), signed.signature()),
-                new Attestation(signed.stamp(), false, signed.publicKey(), signed.signature()))) {
+        for (DirectoryReply.Answer answer : List.of(
+                new DirectoryReply.Answer(VersionStamp.NONE, true, ANSWER.referral()),
+                new DirectoryReply.Answer(ANSWER.stamp(), false, ANSWER.referral()),
+                new DirectoryReply.Answer(ANSWER.stamp(), true, Referral.NONE))) {
+            Attestation altered = new Attestation(answer, signed.publicKey(), signed.signature());
             assertThat(createAnswer(altered).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica)))
                     .isEmpty();
         }
@@ -64,30 +72,40 @@ class AttesterTest {
 
     @Test
     void repeatedAttestationCountsOnce() {
-        Attestation signed = requestAttestation(host.getEndpoint()).attestation();
+        Attestation signed = requestAttestation(ANSWER).attestation();
 
         assertThat(createAnswer(signed, signed).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica)))
                 .hasSize(1);
     }
 
     @Test
-    void intervalGrowsWithTheProxyCountAndShrinksAfterTheCrowd() {
-        int proxyCount = 200;
-        int intervalMillis = 0;
-        for (int index = 0; index < proxyCount; index++) {
-            intervalMillis = requestAttestation(network.addHost().getEndpoint()).intervalMillis();
-        }
-        double bytesPerMilli = proxyCount * 173.0 / intervalMillis;
-        assertThat(bytesPerMilli).isBetween(128 * 0.35, 128 * 0.45);
+    void intervalAllowsForThePlannedProxiesAtOnce() {
+        DirectoryReply.Answer answer = new DirectoryReply.Answer(VersionStamp.NONE, false, new Referral(200, 100));
 
-        network.getScheduler().advanceTime(2L * BatchWindow.MAX_MILLIS);
-        assertThat(requestAttestation(host.getEndpoint()).intervalMillis()).isEqualTo(BatchWindow.MIN_MILLIS);
+        assertThat(200 * 176.0 / requestAttestation(answer).intervalMillis()).isBetween(128 * 0.39, 128 * 0.41);
     }
 
-    private AttestReply requestAttestation(Endpoint proxy) {
+    @Test
+    void intervalGrowsWithUnplannedProxiesAndShrinksAfterTheCrowd() {
+        int proxyCount = 100;
+        int intervalMillis = 0;
+        for (int roundIndex = 0; roundIndex < 500; roundIndex++) {
+            for (int index = 0; index < proxyCount / 20; index++) {
+                intervalMillis = requestAttestation(ANSWER).intervalMillis();
+            }
+            network.getScheduler().advanceTime(intervalMillis / 20);
+        }
+        assertThat(proxyCount * 176.0 / intervalMillis).isBetween(128 * 0.35, 128 * 0.45);
+
+        network.getScheduler().advanceTime(2L * BatchWindow.MAX_MILLIS);
+
+        assertThat(requestAttestation(ANSWER).intervalMillis()).isEqualTo(BatchWindow.MIN_MILLIS);
+    }
+
+    private AttestReply requestAttestation(DirectoryReply.Answer answer) {
         Challenge challenge =
                 new Challenge(query.routingKey(), new MerkleTree(crypto, List.of(query.nonce())).getRoot());
-        return AttestReply.decode(attester.createReply(proxy, challenge, ANSWER));
+        return AttestReply.decode(attester.createReply(challenge, answer));
     }
 
     private static ProxyAnswer createAnswer(Attestation... attestations) {

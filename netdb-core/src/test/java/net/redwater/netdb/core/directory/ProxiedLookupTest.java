@@ -2,18 +2,22 @@ package net.redwater.netdb.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -22,6 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** Lookups of a key whose replicas have no bandwidth for clients. */
 class ProxiedLookupTest {
+    private static final Referral REFERRAL = new Referral(4, 100);
+
     private final DirectoryFixture fixture = new DirectoryFixture(24);
     private final DirectoryClient client = createClient("reader");
     private final List<DirectoryFixture.Router> replicas =
@@ -79,22 +85,21 @@ class ProxiedLookupTest {
         refuseLookups(replicas);
         DirectoryReply.Answer claim = new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), false);
         for (DirectoryFixture.Router replica : fixture.getClosest().subList(0, 2)) {
-            Attester attester = new Attester(
-                    replica.host.getEnvironment(),
-                    TestRecords.PARAMETERS.networkId(),
-                    replica.identity.signingKeyPair(),
-                    1);
-            replica.handlerOverrides.put(
-                    RequestType.ATTEST,
-                    request -> request.reply(
-                            attester.createReply(
-                                    request.getSource(),
-                                    AttestQuery.decode(request.getPayload()).challenge(),
-                                    claim),
-                            new byte[200]));
+            attestAnswer(replica, claim, new byte[200]);
         }
 
         assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void provisionalAttestationsDoNotDisplaceFirmOnes() {
+        refuseLookups(replicas);
+        fixture.getClosest()
+                .subList(0, 2)
+                .forEach(replica -> attestAnswer(replica, new DirectoryReply.Answer(VersionStamp.NONE, true), null));
+
+        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
+        assertThat(sumCounters("proxy_batches")).isOne();
     }
 
     @Test
@@ -156,19 +161,93 @@ class ProxiedLookupTest {
     }
 
     @Test
-    void referralIsRememberedByOneIdentityUntilItExpires() {
+    void busyReplicasOfAColdKeyDoNotSendTheClientToProxies() {
+        refuseLookups(fixture.getClosest().subList(0, 4));
+        refuseLookups(List.of(fixture.floodfills.get(
+                fixture.table.getReplicas(fixture.routingKey).getWitnesses().get(0))));
+
+        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(false));
+        assertThat(sumCounters("proxy_batches")).isZero();
+    }
+
+    @Test
+    void twoReplicasThatDenyTheCrowdDoNotKeepTheClientFromProxies() {
+        refuseLookups(replicas);
+        fixture.table
+                .getReplicas(fixture.routingKey)
+                .getWitnesses()
+                .subList(0, 2)
+                .forEach(witness ->
+                        fixture.floodfills.get(witness).handlerOverrides.clear());
+
+        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
+    }
+
+    @Test
+    void referralIsRememberedByOneIdentityUntilTheReplicasWithdrawIt() {
         referLookups(replicas);
         lookup(client);
         replicas.forEach(replica -> replica.handlerOverrides.clear());
+        fixture.advanceTime(100_000);
+
         lookup(createClient("other reader"));
         assertThat(sumCounters("proxy_answers")).isZero();
-
         lookup(client);
         assertThat(sumCounters("proxy_answers")).as("two drawn proxies").isEqualTo(2);
-
-        fixture.advanceTime(90_000);
         lookup(client);
         assertThat(sumCounters("proxy_answers")).isEqualTo(2);
+    }
+
+    @Test
+    void proxiedLookupTakesOneRoundTripMoreThanItsQuery() {
+        fixture.publish(1);
+        keepKeyHot();
+        fixture.advanceTime(1000);
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+
+        assertFound(lookup(client), 1);
+
+        assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                .isBetween(40L, 50L);
+    }
+
+    @Test
+    void attestedReferralsKeepAClientAtOneProxy() {
+        keepKeyHot();
+        long directCount = countDirectQueries(() -> {
+            for (int index = 0; index < 4; index++) {
+                fixture.advanceTime(30_000);
+                assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
+            }
+        });
+
+        assertThat(directCount).isZero();
+        assertThat(sumCounters("proxy_answers")).isEqualTo(2 + 4);
+    }
+
+    @Test
+    void twoProxiesWithTheSeniorQuorumReplaceASilentClosestGroup() {
+        keepKeyHot();
+        overrideHandlers(getJuniorReplicas(), RequestType.ATTEST, request -> {});
+
+        long directCount =
+                countDirectQueries(() -> assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(false)));
+
+        assertThat(directCount).isZero();
+    }
+
+    @Test
+    void resultsAreConfirmedAgainAfterTheClosestGroupRecovers() {
+        keepKeyHot();
+        overrideHandlers(getJuniorReplicas(), RequestType.ATTEST, request -> {});
+        lookup(client);
+        getJuniorReplicas().forEach(replica -> replica.handlerOverrides.clear());
+        for (int index = 0; index < 6; index++) {
+            fixture.advanceTime(2000);
+            lookup(client);
+        }
+
+        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
     }
 
     @Test
@@ -200,6 +279,47 @@ class ProxiedLookupTest {
         assertThat(sumCounters("proxy_answers")).isBetween(58L, 75L);
     }
 
+    /** Makes every answer and attestation a referral, and lets the client settle on a proxy. */
+    private void keepKeyHot() {
+        for (DirectoryFixture.Router replica : replicas) {
+            SignedRecord record = replica.server.getRecords().get(fixture.routingKey);
+            attestAnswer(
+                    replica,
+                    new DirectoryReply.Answer(record == null ? VersionStamp.NONE : record.getStamp(), false, REFERRAL),
+                    record == null ? null : record.getBytes());
+        }
+        referLookups(replicas);
+        lookup(client);
+        lookup(client);
+    }
+
+    private static void attestAnswer(DirectoryFixture.Router replica, DirectoryReply.Answer answer, byte[] record) {
+        Attester attester = new Attester(
+                replica.host.getEnvironment(),
+                TestRecords.PARAMETERS.networkId(),
+                replica.identity.signingKeyPair(),
+                new KeyCapacity(128_000, 4000));
+        replica.handlerOverrides.put(RequestType.ATTEST, request -> {
+            AttestQuery query = AttestQuery.decode(request.getPayload());
+            request.reply(
+                    attester.createReply(query.challenge(), answer),
+                    answer.stamp().isNewerThan(query.knownStamp()) ? record : null);
+        });
+    }
+
+    private List<DirectoryFixture.Router> getJuniorReplicas() {
+        return replicas.stream()
+                .filter(replica -> !fixture.table.isSenior(replica.contact.getPosition()))
+                .toList();
+    }
+
+    private long countDirectQueries(Runnable action) {
+        List<IncomingRequest> queries = new ArrayList<>();
+        overrideHandlers(replicas, RequestType.LOOKUP, queries::add);
+        action.run();
+        return queries.size();
+    }
+
     private DirectoryClient createClient(String name) {
         return fixture.clientRouter.factory.createClient(name, fixture.clientRouter);
     }
@@ -212,7 +332,9 @@ class ProxiedLookupTest {
         byte[] nonce = fixture.clientRouter.host.getEnvironment().generateRandomBytes(ProxyQuery.NONCE_BYTES);
         fixture.clientRouter.channel.send(
                 Request.createSingle(
-                        proxies.get(0).contact, new ProxyQuery(routingKey, nonce).encode(), Request.MAX_TIMEOUT_MILLIS),
+                        proxies.get(0).contact,
+                        new ProxyQuery(routingKey, nonce, VersionStamp.NONE, 100).encode(),
+                        Request.MAX_TIMEOUT_MILLIS),
                 callback);
     }
 
@@ -230,7 +352,7 @@ class ProxiedLookupTest {
         overrideHandlers(
                 routers,
                 RequestType.LOOKUP,
-                request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false, true).encode(), null));
+                request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false, REFERRAL).encode(), null));
     }
 
     private static void overrideHandlers(

@@ -75,7 +75,8 @@ class ExchangeCodecTest {
             @ForAll @Size(32) byte[] bytes,
             @ForAll @IntRange(max = 2) int variant) {
         QueryDatagram query = new QueryDatagram(queryId, bytes, bytes);
-        ReplyDatagram reply = new ReplyDatagram(queryId, variant == 1, variant == 2, token < 0, token, bytes);
+        ReplyDatagram reply =
+                new ReplyDatagram(queryId, variant == 1, variant == 2, token < 0, (token & 31) * 64, token, bytes);
         FragmentRequest pull = new FragmentRequest(queryId, token, variant);
         BlobFragment upload = new BlobFragment(queryId, token, variant, 3, bytes);
         BlobFragment attachment = new BlobFragment(queryId, 0, variant, 3, bytes);

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
 class KeyRateMonitorTest {
@@ -10,21 +11,33 @@ class KeyRateMonitorTest {
     private final KeyRateMonitor monitor = new KeyRateMonitor(200);
 
     @Test
-    void reportsOnlyTheKeyAboveTheRate() {
-        for (int index = 0; index < 100; index++) {
-            assertThat(monitor.recordQuery(HOT_KEY, index)).isFalse();
+    void estimatesASteadyRateAmongManyColdKeys() {
+        for (long nowMillis = 0; nowMillis < 3000; nowMillis += 5) {
+            double rate = monitor.recordLookup(HOT_KEY, nowMillis);
+            if (nowMillis >= 1000) {
+                assertThat(rate).isBetween(199.0, 202.0);
+            }
             for (int position = 1; position <= 10; position++) {
-                assertThat(monitor.recordQuery(new RoutingKey(position, index), index))
-                        .isFalse();
+                assertThat(monitor.recordLookup(new RoutingKey(position, nowMillis), nowMillis))
+                        .isOne();
             }
         }
-        assertThat(monitor.recordQuery(HOT_KEY, 499)).isTrue();
     }
 
     @Test
-    void neverReportsAKeyAtExactlyTheRate() {
-        for (long nowMillis = 0; nowMillis < 3000; nowMillis += 5) {
-            assertThat(monitor.recordQuery(HOT_KEY, nowMillis)).isFalse();
-        }
+    void addsTheClaimsOfEachProxyOnlyUpToTheLimit() {
+        Endpoint liar = Endpoint.ofIpv4(1, 1);
+        monitor.recordProxiedLookups(HOT_KEY, liar, 60_000, 0);
+
+        assertThat(monitor.recordProxiedLookups(HOT_KEY, liar, 60_000, 1)).isEqualTo(200);
+        assertThat(monitor.recordProxiedLookups(HOT_KEY, Endpoint.ofIpv4(2, 1), 30, 2))
+                .isEqualTo(230);
+    }
+
+    @Test
+    void forgetsAKeyAfterTwoIdleSeconds() {
+        monitor.recordProxiedLookups(HOT_KEY, Endpoint.ofIpv4(1, 1), 200, 0);
+
+        assertThat(monitor.recordLookup(HOT_KEY, 2000)).isOne();
     }
 }

@@ -29,6 +29,11 @@ public abstract class ForwardingRequest implements IncomingRequest {
     }
 
     @Override
+    public void announceAttachment(long delayMillis) {
+        delegate.announceAttachment(delayMillis);
+    }
+
+    @Override
     public void refuse(byte[] payload) {
         delegate.refuse(payload);
     }

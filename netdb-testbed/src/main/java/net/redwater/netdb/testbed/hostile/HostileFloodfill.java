@@ -7,8 +7,10 @@ import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.Attester;
 import net.redwater.netdb.core.attestation.Challenge;
+import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -43,7 +45,7 @@ final class HostileFloodfill {
         archive = new VersionArchive(environment, parameters);
         forger = new RecordForger(environment, parameters, random, archive);
         // With no bandwidth to spare, it demands the longest interval of every proxy.
-        attester = new Attester(environment, parameters.networkId(), identity.signingKeyPair(), 0);
+        attester = new Attester(environment, parameters.networkId(), identity.signingKeyPair(), new KeyCapacity(0, 0));
         proxy = new HostileProxy(random);
     }
 
@@ -84,7 +86,7 @@ final class HostileFloodfill {
                 request,
                 honestHandler,
                 challenge.routingKey(),
-                answer -> attester.createReply(request.getSource(), challenge, answer));
+                answer -> attester.createReply(challenge, answer));
     }
 
     private void answerQuery(
@@ -123,7 +125,7 @@ final class HostileFloodfill {
 
     /** Every hostile answer carries a false referral too. */
     private static DirectoryReply.Answer createAnswer(VersionStamp stamp) {
-        return new DirectoryReply.Answer(stamp, false, true);
+        return new DirectoryReply.Answer(stamp, false, new Referral(Referral.MAX_PROXY_COUNT, 100));
     }
 
     private void handleStore(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {

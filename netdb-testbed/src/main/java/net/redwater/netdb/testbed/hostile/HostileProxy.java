@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.attestation.Attestation;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
+import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -49,8 +50,10 @@ final class HostileProxy {
     private byte[] alterAnswer(MisbehaviorMode mode, ProxyAnswer answer) {
         if (mode == MisbehaviorMode.NOT_FOUND) {
             List<Attestation> denials = answer.attestations().stream()
-                    .map(attestation ->
-                            new Attestation(VersionStamp.NONE, false, attestation.publicKey(), attestation.signature()))
+                    .map(attestation -> new Attestation(
+                            new DirectoryReply.Answer(VersionStamp.NONE, false),
+                            attestation.publicKey(),
+                            attestation.signature()))
                     .toList();
             return new ProxyAnswer(answer.windowMillis(), answer.merklePath(), denials, new byte[0]).encode();
         }

@@ -1,0 +1,45 @@
+package net.redwater.netdb.core.attestation;
+
+/**
+ * The rates that a floodfill devotes to hot keys, each the lower of what its uplink and its processor allow.
+ *
+ * @param maxKeyQueriesPerSecond the processor's limit, in direct lookup queries
+ */
+public record KeyCapacity(double bandwidthBytesPerSecond, int maxKeyQueriesPerSecond) {
+    /** A reply, and a seventh of a typical record, since one of the replicas that are asked sends it. */
+    private static final int DIRECT_ANSWER_WIRE_BYTES = 175;
+
+    /** With the exchange, UDP and IPv4 headers. */
+    private static final int ATTESTATION_WIRE_BYTES = AttestReply.BYTES + 58;
+
+    /** The usual 6 attestations, a path, and the headers of the reply and the attachment. */
+    static final int PROOF_WIRE_BYTES = 6 * Attestation.BYTES + 220;
+
+    /** Returns the lookups per second above which a key is hot. */
+    public int getDirectRate() {
+        return (int) getRate(0.25, DIRECT_ANSWER_WIRE_BYTES, 1);
+    }
+
+    /**
+     * Returns the lookups per second to plan for each proxy, assuming that it resembles this floodfill. That is about
+     * half of what it admits, because arrivals are random and a refusal costs the client a round trip.
+     */
+    public double getPlannedProxyRate(int recordBytes) {
+        return getRate(0.5, PROOF_WIRE_BYTES + recordBytes, 0.4);
+    }
+
+    /** Returns the answers per second that a proxy admits, over all keys. */
+    double getAdmittedProxyRate(int recordBytes) {
+        return getRate(0.7, PROOF_WIRE_BYTES + recordBytes, 1);
+    }
+
+    /** Returns the attestations per second that a replica divides among proxies, over all keys. */
+    double getAttestationRate() {
+        return getRate(0.4, ATTESTATION_WIRE_BYTES, 1);
+    }
+
+    private double getRate(double bandwidthFraction, int wireBytes, double processorFraction) {
+        return Math.min(
+                bandwidthFraction * bandwidthBytesPerSecond / wireBytes, processorFraction * maxKeyQueriesPerSecond);
+    }
+}

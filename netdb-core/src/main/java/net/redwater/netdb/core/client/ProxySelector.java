@@ -1,0 +1,106 @@
+package net.redwater.netdb.core.client;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.attestation.ProxyRanking;
+import net.redwater.netdb.core.collection.RandomSelection;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.RoutingKey;
+
+/** Chooses the proxies of one lookup's attempts. */
+final class ProxySelector {
+    /** The factor on the range of ranks to draw from, for each BUSY. More proxies lengthen everyone's batch window. */
+    private static final double WIDENING_PER_BUSY = 1.4;
+
+    /** The last spare comes from this multiple of the range, in case the crowd has outgrown the range. */
+    private static final int OVERFLOW_FACTOR = 4;
+
+    /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
+    private static final double COUNT_TOLERANCE = 1.5;
+
+    /** The proxies of one attempt. The last relay asks a spare if a primary refuses or does not accept in time. */
+    record Selection(List<Contact> primaries, List<Contact> spares) {
+        List<Request.Target> createTargets(byte[] payload) {
+            return Stream.concat(primaries.stream(), spares.stream())
+                    .map(proxy -> new Request.Target(proxy, payload, spares.contains(proxy)))
+                    .toList();
+        }
+    }
+
+    private final ClientContext context;
+    private final RoutingKey routingKey;
+    private final Set<Contact> askedProxies = new HashSet<>();
+    private double widening = 1;
+
+    ProxySelector(ClientContext context, RoutingKey routingKey) {
+        this.context = context;
+        this.routingKey = routingKey;
+    }
+
+    /** Returns whether the crowd has grown so much since {@code route} was drawn that its proxies have too many clients. */
+    static boolean isOutgrown(HotKeys.Route route, int proxyCount) {
+        return proxyCount > route.proxyCount() * COUNT_TOLERANCE;
+    }
+
+    /**
+     * Returns {@code knownProxies} if at least {@code answerCount} of them are still usable, and otherwise draws
+     * {@code drawCount} primaries. There are fewer if too few floodfills are left to ask.
+     */
+    Selection selectProxies(
+            Attempt attempt,
+            List<Contact> replicas,
+            int proxyCount,
+            List<Contact> knownProxies,
+            int answerCount,
+            int drawCount) {
+        int range = (int)
+                Math.min(Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, askedProxies.size() + drawCount));
+        List<Contact> ranking = ProxyRanking.findProxies(
+                context.membership().getTable(),
+                routingKey,
+                replicas,
+                Math.min(Referral.MAX_PROXY_COUNT, range * OVERFLOW_FACTOR));
+        List<Contact> selected = new ArrayList<>();
+        Predicate<Contact> isEligible =
+                proxy -> !selected.contains(proxy) && !askedProxies.contains(proxy) && attempt.canReach(proxy);
+        List<Contact> tolerated = getPrefix(ranking, (int) (range * COUNT_TOLERANCE));
+        selected.addAll(knownProxies.stream()
+                .filter(isEligible.and(tolerated::contains))
+                .toList());
+        if (selected.size() < answerCount) {
+            selected.addAll(drawProxies(getPrefix(ranking, range), drawCount - selected.size(), isEligible));
+        }
+        askedProxies.addAll(selected);
+        int primaryCount = selected.size();
+        selected.addAll(drawProxies(getPrefix(ranking, range), 1, isEligible));
+        selected.addAll(drawProxies(ranking, 1, isEligible));
+        return new Selection(selected.subList(0, primaryCount), selected.subList(primaryCount, selected.size()));
+    }
+
+    /** Excludes the spares that were asked from later attempts, and widens the range for each refusal. */
+    void recordResponse(Response response) {
+        widening *= Math.pow(WIDENING_PER_BUSY, response.refusals().size());
+        for (Response.Reply reply : response.replies()) {
+            askedProxies.add(reply.floodfill());
+            if (reply.attachment() == null && DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.Busy) {
+                widening *= WIDENING_PER_BUSY;
+            }
+        }
+    }
+
+    private List<Contact> drawProxies(List<Contact> candidates, int count, Predicate<Contact> isEligible) {
+        return RandomSelection.selectElements(context.environment().random(), candidates, count, isEligible);
+    }
+
+    private static List<Contact> getPrefix(List<Contact> ranking, int maxCount) {
+        return ranking.subList(0, Math.min(maxCount, ranking.size()));
+    }
+}
