@@ -10,13 +10,13 @@ import net.redwater.netdb.core.runtime.Environment;
  * begins while the delay is far below every timeout; see journal/processor-overload.md.
  */
 final class ProcessorAdmission {
-    static final long TARGET_LAG_MILLIS = 20;
+    private static final long TARGET_LAG_MILLIS = 20;
 
     /** The lag from which all relayed work is refused. */
-    static final long MAX_LAG_MILLIS = 120;
+    private static final long MAX_LAG_MILLIS = 120;
 
     /** How long the lag must stay above the target. */
-    static final long STANDING_MILLIS = 200;
+    private static final long STANDING_MILLIS = 200;
 
     /** Two late samples that are further apart may be two stalls. */
     private static final long MAX_SAMPLE_GAP_MILLIS = 1000;
