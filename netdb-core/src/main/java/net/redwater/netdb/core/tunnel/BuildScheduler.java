@@ -67,13 +67,18 @@ final class BuildScheduler {
             return;
         }
         List<TunnelPath> paths = new ArrayList<>(workingPaths);
-        builds.stream()
-                .filter(build -> build.getPath().fallback() && !build.isLate())
-                .forEach(build -> paths.add(build.getPath()));
-        for (int count = paths.size();
-                count < Math.max(FloodfillFallback.PATH_COUNT, workingPaths.size() + 1);
-                count++) {
-            TunnelPath path = context.fallback().selectPath(paths);
+        Set<Contact> suspectRelays = new HashSet<>();
+        for (TunnelBuild build : builds) {
+            if (build.getPath().fallback() && build.isLate()) {
+                suspectRelays.addAll(build.getPath().relays());
+            } else if (build.getPath().fallback()) {
+                paths.add(build.getPath());
+            }
+        }
+        workingPaths.forEach(path -> path.relays().forEach(suspectRelays::remove));
+        int targetCount = Math.max(FloodfillFallback.PATH_COUNT, workingPaths.size() + 1);
+        for (int count = paths.size(); count < targetCount; count++) {
+            TunnelPath path = context.fallback().selectPath(paths, suspectRelays);
             if (path == null) {
                 return;
             }

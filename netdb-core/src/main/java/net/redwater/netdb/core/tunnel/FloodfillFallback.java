@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,10 @@ final class FloodfillFallback {
 
     private static final int MIN_FAILURE_COUNT = 2;
 
-    /** In this time plain first hops acknowledge the ordinary builds, and most of those complete. */
+    /** In this time plain first hops acknowledge the ordinary builds. */
+    private static final long ACKNOWLEDGMENT_DELAY_MILLIS = 500;
+
+    /** In this time most ordinary builds complete. */
     private static final long START_DELAY_MILLIS = 1_000;
 
     /** A hop may be down only because later relays failed, so the first two rounds of builds prefer it to a floodfill. */
@@ -60,19 +64,19 @@ final class FloodfillFallback {
         return (failing && lastRelayCount < MIN_LAST_RELAY_COUNT) || selector.shareFloodfillFirstHop(workingPaths);
     }
 
-    /** Returns a path whose ends differ from those of {@code paths} if they can, or null if there is none yet. */
+    /** Returns a path that avoids {@code suspectRelays} and the ends of {@code paths} if it can, or null if there is none yet. */
     @Nullable
-    TunnelPath selectPath(List<TunnelPath> paths) {
+    TunnelPath selectPath(List<TunnelPath> paths, Set<Contact> suspectRelays) {
         long nowMillis = clock.getMonotonicMillis();
         if (nowMillis - lastRequestMillis > IDLE_TIMEOUT_MILLIS) {
             firstRequestMillis = nowMillis;
         }
         lastRequestMillis = nowMillis;
         // Without an outage, floodfills are no better than relays that are merely slow, and have more to do.
-        long waitStartMillis = survey.hasFoundOutage()
-                ? firstRequestMillis
-                : Math.max(firstRequestMillis, firstHops.getLastConnectivityMillis());
-        if (nowMillis - waitStartMillis < START_DELAY_MILLIS || survey.isSurveying()) {
+        long startMillis = survey.hasFoundOutage()
+                ? firstRequestMillis + ACKNOWLEDGMENT_DELAY_MILLIS
+                : Math.max(firstRequestMillis, firstHops.getLastConnectivityMillis()) + START_DELAY_MILLIS;
+        if (nowMillis < startMillis || survey.isSurveying()) {
             return null;
         }
         List<Contact> lastRelays = survey.getCandidates();
@@ -82,7 +86,7 @@ final class FloodfillFallback {
                 paths.stream().map(TunnelPath::getLastRelay).toList();
         return selectHops(responders).stream()
                 .min(Comparator.comparingInt(hop -> Collections.frequency(usedHops, hop.getContact())))
-                .map(hop -> selector.selectFallbackPath(hop, responders, lastRelays, usedLastRelays))
+                .map(hop -> selector.selectFallbackPath(hop, responders, lastRelays, suspectRelays, usedLastRelays))
                 .orElse(null);
     }
 

@@ -31,16 +31,17 @@ final class FloodfillSurvey {
      * Only in a small table is a small side of a partition likely to hold 6 replicas of a key. Larger sides get tunnels
      * from random paths too, so large tables need no fast detection.
      */
-    private static final long INTERVAL_MILLIS_PER_FLOODFILL = 25;
+    private static final int MAX_SMALL_TABLE_SIZE = 48;
 
-    private static final long MAX_INTERVAL_MILLIS = 10_000;
+    private static final long SMALL_TABLE_INTERVAL_MILLIS = 1_000;
+    private static final long INTERVAL_MILLIS = 10_000;
 
     private static final int CONFIRMATION_PING_COUNT = 4;
 
-    /** Overloaded floodfills are silent too, so surveys have a budget. */
-    private static final int MAX_SURVEY_BURST = 3;
+    /** Overloaded floodfills are silent too, so surveys have a budget. A partition takes two. */
+    private static final int MAX_SURVEY_BURST = 6;
 
-    private static final int PINGS_PER_SURVEY = 16;
+    private static final int PINGS_PER_SURVEY = 5;
 
     private final Environment environment;
     private final RecordKey ownKey;
@@ -204,8 +205,6 @@ final class FloodfillSurvey {
     }
 
     private long getIntervalMillis() {
-        long intervalMillis =
-                INTERVAL_MILLIS_PER_FLOODFILL * membership.getTable().size();
-        return Math.max(MAX_TIMEOUT_MILLIS, Math.min(MAX_INTERVAL_MILLIS, intervalMillis));
+        return membership.getTable().size() <= MAX_SMALL_TABLE_SIZE ? SMALL_TABLE_INTERVAL_MILLIS : INTERVAL_MILLIS;
     }
 }

@@ -119,7 +119,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             handleRefusal(frame.messageId());
             return;
         }
-        monitor.recordAnswer();
+        monitor.recordAnswer(sequence);
         if (frame.type() == FrameType.PROBE) {
             handleProbeEcho(frame);
         } else if (frame.type() == FrameType.MESSAGE) {

@@ -73,17 +73,23 @@ final class RelaySelector {
         return new TunnelPath(firstHop, List.copyOf(path), sampleSize, false);
     }
 
-    /** Returns a path through the given floodfills that ends outside {@code usedLastRelays} if it can, or null. */
+    /** Returns a path through the given floodfills, or null. It avoids {@code suspectRelays}, then {@code usedLastRelays}. */
     @Nullable
     TunnelPath selectFallbackPath(
-            FirstHop firstHop, List<Contact> middleRelays, List<Contact> lastRelays, List<Contact> usedLastRelays) {
+            FirstHop firstHop,
+            List<Contact> middleRelays,
+            List<Contact> lastRelays,
+            Set<Contact> suspectRelays,
+            List<Contact> usedLastRelays) {
         Contact first = firstHop.getContact();
         List<Contact> candidates = filterRelays(lastRelays, relay -> isCompatible(relay, List.of(first)));
+        candidates = preferRelays(candidates, relay -> !suspectRelays.contains(relay));
         Contact last = drawRelay(preferRelays(candidates, relay -> !usedLastRelays.contains(relay)));
         if (last == null) {
             return null;
         }
-        Contact middle = drawRelay(filterRelays(middleRelays, relay -> isCompatible(relay, List.of(first, last))));
+        candidates = filterRelays(middleRelays, relay -> isCompatible(relay, List.of(first, last)));
+        Contact middle = drawRelay(preferRelays(candidates, relay -> !suspectRelays.contains(relay)));
         return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
     }
 

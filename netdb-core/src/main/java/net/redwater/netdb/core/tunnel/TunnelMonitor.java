@@ -28,7 +28,10 @@ final class TunnelMonitor {
     private final TimeoutBackoff backoff;
     private final RoundTripEstimator roundTrip;
     private final DeadlineTimer timer;
+    private final CellLossDetector lossDetector;
     private TunnelHealth health = TunnelHealth.RESPONSIVE;
+    private boolean sampled;
+    private boolean lossy;
     private boolean awaitingAnswer;
     private boolean awaitingEcho;
     private boolean missedProbeReported;
@@ -47,7 +50,7 @@ final class TunnelMonitor {
         /** The health has changed from {@code previousHealth} to {@code SUSPECT} or {@code FAILED}. */
         void handleDegradation(TunnelHealth previousHealth);
 
-        /** A probe is overdue, for the first time since the last answer. */
+        /** A probe is overdue, for the first time since the last answer, or several cells were lost. */
         void handleMissedProbe();
     }
 
@@ -57,8 +60,10 @@ final class TunnelMonitor {
         this.listener = listener;
         roundTrip = new RoundTripEstimator(buildMillis);
         timer = new DeadlineTimer(environment, this::handleTimeout);
+        lossDetector =
+                new CellLossDetector(environment.scheduler(), this::getAnswerTimeoutMillis, this::handleCellLoss);
         drawIdleInterval();
-        recordAnswer();
+        resetHealth();
     }
 
     TunnelHealth getHealth() {
@@ -77,17 +82,16 @@ final class TunnelMonitor {
         }
     }
 
-    /** Called for each authentic frame from the last relay. */
-    void recordAnswer() {
+    /** Called for each authentic frame from the last relay, with the {@code sequence} number of its cell. */
+    void recordAnswer(int sequence) {
+        if (lossy) {
+            return;
+        }
         if (health == TunnelHealth.SUSPECT || health == TunnelHealth.FAILED) {
             backoff.recordSpuriousTimeout();
         }
-        health = TunnelHealth.RESPONSIVE;
-        awaitingAnswer = false;
-        awaitingEcho = false;
-        missedProbeReported = false;
-        lastAnswerMillis = getNowMillis();
-        setDeadline(lastAnswerMillis + idleMillis);
+        lossDetector.recordCell(sequence);
+        resetHealth();
     }
 
     void recordProbeEcho() {
@@ -95,7 +99,9 @@ final class TunnelMonitor {
         // A late echo causes a second probe unless this router was paused, in which case it measures the pause.
         long sampleMillis = getNowMillis() - lastProbeMillis;
         if (unansweredProbeCount == 1 && sampleMillis <= getAnswerTimeoutMillis() + FAILURE_MARGIN_MILLIS) {
-            roundTrip.addSample(sampleMillis);
+            // The first sample replaces the estimate, so a few retransmissions could otherwise triple the hedge delay.
+            roundTrip.addSample(sampled ? sampleMillis : Math.min(sampleMillis, roundTrip.getMeanMillis()));
+            sampled = true;
         }
         unansweredProbeCount = 0;
     }
@@ -110,6 +116,25 @@ final class TunnelMonitor {
 
     void stop() {
         timer.cancel();
+        lossDetector.stop();
+    }
+
+    private void resetHealth() {
+        health = TunnelHealth.RESPONSIVE;
+        awaitingAnswer = false;
+        awaitingEcho = false;
+        missedProbeReported = false;
+        lastAnswerMillis = getNowMillis();
+        setDeadline(lastAnswerMillis + idleMillis);
+    }
+
+    private void handleCellLoss() {
+        lossy = true;
+        if (health != TunnelHealth.FAILED) {
+            timer.cancel();
+            listener.handleMissedProbe();
+            degradeHealth(TunnelHealth.FAILED);
+        }
     }
 
     private void handleTimeout() {
@@ -136,10 +161,7 @@ final class TunnelMonitor {
     /** The deciding probe counts against the first hop as early as any other, but the tunnel is kept for longer. */
     private void handleSuspectTimeout() {
         reportMissedProbe();
-        long failureMillis = lastProbeMillis
-                + roundTrip.getUpperBoundMillis() * 3 / 2
-                + FAILURE_MARGIN_MILLIS
-                + backoff.getMarginMillis();
+        long failureMillis = lastProbeMillis + getRoundTripBoundMillis() * 3 / 2 + FAILURE_MARGIN_MILLIS;
         if (getNowMillis() < failureMillis) {
             setDeadline(failureMillis);
         } else {
@@ -166,10 +188,12 @@ final class TunnelMonitor {
     }
 
     private long getAnswerTimeoutMillis() {
-        return roundTrip.getUpperBoundMillis()
-                + TunnelLimits.RECEIPT_DELAY_MILLIS
-                + ANSWER_MARGIN_MILLIS
-                + backoff.getMarginMillis();
+        return getRoundTripBoundMillis() + TunnelLimits.RECEIPT_DELAY_MILLIS + ANSWER_MARGIN_MILLIS;
+    }
+
+    /** A late echo raises both the deviation and the backoff, so only the greater of them counts. */
+    private long getRoundTripBoundMillis() {
+        return Math.max(roundTrip.getUpperBoundMillis(), roundTrip.getMeanMillis() + backoff.getMarginMillis());
     }
 
     private void sendProbe(boolean fullSize) {

@@ -129,15 +129,37 @@ class FloodfillFallbackTest {
     }
 
     @Test
+    void fewSilentFloodfillsCauseNoSurvey() {
+        floodfills.get(0).host.crashProcess();
+
+        fixture.scheduler.advanceTime(160_000);
+
+        assertThat(fixture.countOriginMessages(DatagramType.QUERY)).isBetween(165L, 210L);
+    }
+
+    @Test
+    void outageIsFoundAgainAfterSeveralShortOnes() {
+        for (int outageIndex = 0; outageIndex < 5; outageIndex++) {
+            int checkCount = fixture.connectivityCheckCount;
+            fixture.network.setLossProbability(1);
+            // One interval and the timeouts of a ping, its confirmation and a survey.
+            fixture.scheduler.advanceTime(4_000);
+            assertThat(fixture.connectivityCheckCount).isGreaterThan(checkCount);
+            fixture.network.setLossProbability(0);
+            fixture.scheduler.advanceTime(3_000);
+        }
+    }
+
+    @Test
     void floodfillsThatKeepChangingCauseFewSurveys() {
-        fixture.network.setLossProbability(0.4);
+        fixture.network.setLossProbability(0.5);
         pool.close();
 
         fixture.scheduler.advanceTime(160_000);
 
         assertThat(fixture.countOriginMessages(DatagramType.QUERY))
-                .as("160 single pings and up to 13 surveys")
-                .isBetween(200L, 165 + 13L * floodfills.size());
+                .as("160 single pings and up to 38 surveys")
+                .isBetween(200L, 165 + 38L * floodfills.size());
     }
 
     @Test

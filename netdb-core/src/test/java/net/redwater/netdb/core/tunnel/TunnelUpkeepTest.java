@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +90,22 @@ class TunnelUpkeepTest {
                 .isNotEmpty()
                 .flatMap(Tunnel::getRelayKeys)
                 .doesNotContainAnyElementsOf(hostileKeys);
+    }
+
+    @Test
+    void tunnelThatLosesPartsOfItsResponsesIsReplaced() {
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fixture.handler = request -> request.reply(new byte[1], new byte[1_500]);
+        fixture.network.setFilter(datagram -> !datagram.destination().equals(fixture.origin.contact.endpoint())
+                || datagram.bytes().length < Transport.MAX_DATAGRAM_BYTES);
+
+        for (int index = 0; index < 2; index++) {
+            assertThat(pool.getTunnels()).contains(tunnel);
+            tunnel.send(fixture.createRequest(), response -> {});
+            fixture.scheduler.advanceTime(1_500);
+        }
+
+        assertThat(pool.getTunnels()).doesNotContain(tunnel);
     }
 
     /** Makes one in 20 datagrams wait, together with its retransmissions. */
