@@ -112,14 +112,15 @@ final class AttestationCollector {
                 .encode();
     }
 
-    /** A missing reply is a failure only if it delayed the round; otherwise the replica may just be the most distant. */
     private void recordFailures(Response response, List<Contact> primaries) {
-        List<Contact> responders =
-                response.replies().stream().map(Response.Reply::floodfill).toList();
-        boolean delayed = response.timedOut() || !primaries.containsAll(responders);
+        List<Contact> busy =
+                response.refusals().stream().map(Response.Refusal::floodfill).toList();
         for (Contact replica : primaries) {
-            if (!attestations.containsKey(replica) && (delayed || responders.contains(replica))) {
-                key.schedule.recordFailure(replica, context.getMonotonicMillis());
+            if (!attestations.containsKey(replica)) {
+                key.schedule.recordMiss(replica);
+                if (response.timedOut() || busy.contains(replica)) {
+                    key.schedule.doubleInterval(replica);
+                }
             }
         }
     }

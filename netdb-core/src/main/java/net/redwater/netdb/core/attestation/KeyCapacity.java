@@ -15,9 +15,9 @@ public record KeyCapacity(double bandwidthBytesPerSecond, int maxKeyQueriesPerSe
     /** The usual 6 attestations, a path, and the headers of the reply and the attachment. */
     static final int PROOF_WIRE_BYTES = 6 * Attestation.BYTES + 220;
 
-    /** Returns the lookups per second above which a key is hot. */
+    /** Returns the lookups per second above which a key is hot. It leaves room for clients that have yet to learn that. */
     public int getDirectRate() {
-        return (int) getRate(0.25, DIRECT_ANSWER_WIRE_BYTES, 1);
+        return (int) getRate(0.25, DIRECT_ANSWER_WIRE_BYTES, 0.5);
     }
 
     /**

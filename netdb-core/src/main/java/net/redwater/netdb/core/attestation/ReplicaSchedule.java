@@ -16,11 +16,14 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
  * are loaded by their bandwidth, and a minority that demands long intervals or fails is merely left out.
  */
 final class ReplicaSchedule {
-    private static final long FAILURE_RETENTION_MILLIS = 10_000;
+    /** About what a batch loses if it relies on a replica that does not attest, and has to ask a spare. */
+    private static final long MISS_PENALTY_MILLIS = 300;
 
     private final class Entry {
 
-        long avoidedUntilMillis = Long.MIN_VALUE;
+        /** Whether its last round ended without its attestation, if only because it is the most distant. */
+        boolean missed;
+
         long askedAtMillis = Long.MIN_VALUE;
         double unreportedLookupCount;
 
@@ -45,7 +48,8 @@ final class ReplicaSchedule {
         entries.keySet().retainAll(members);
         return members.stream()
                 .sorted(Comparator.<Contact>comparingLong(
-                                member -> Math.max(nowMillis, getEntry(member).avoidedUntilMillis))
+                                member -> Math.max(nowMillis, getEntry(member).getDueAtMillis())
+                                        + (getEntry(member).missed ? MISS_PENALTY_MILLIS : 0))
                         .thenComparingLong(member -> getEntry(member).getDueAtMillis()))
                 .toList();
     }
@@ -118,16 +122,19 @@ final class ReplicaSchedule {
 
     void recordAttestation(Contact replica, long askedAtMillis, int intervalMillis) {
         Entry entry = getEntry(replica);
-        entry.avoidedUntilMillis = Long.MIN_VALUE;
+        entry.missed = false;
         entry.ownIntervalMillis = intervalMillis;
         defaultIntervalMillis = intervalMillis;
         recordQuery(replica, askedAtMillis);
     }
 
-    void recordFailure(Contact replica, long nowMillis) {
+    void recordMiss(Contact replica) {
+        getEntry(replica).missed = true;
+    }
+
+    /** Backs off from a replica that may be too overloaded to state a longer interval. */
+    void doubleInterval(Contact replica) {
         Entry entry = getEntry(replica);
-        entry.avoidedUntilMillis = nowMillis + FAILURE_RETENTION_MILLIS;
-        // An overloaded replica cannot state a longer interval.
         entry.ownIntervalMillis = BatchWindow.clampMillis(2L * entry.getIntervalMillis());
     }
 
