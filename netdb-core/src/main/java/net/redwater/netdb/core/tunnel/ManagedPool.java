@@ -31,6 +31,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** How long the last relay takes for a usual store. After that and the round trip, a service needs a second tunnel. */
     private static final long STORE_MILLIS = 450;
 
+    /** One for a request, and one for its hedge. */
+    private static final int MIN_UNCONGESTED_TUNNEL_COUNT = 2;
+
+    private static final int STARVATION_REFUSAL_COUNT = 4;
+
     private final OriginContext context;
     private final PoolKind kind;
     private final TunnelRanking ranking = new TunnelRanking();
@@ -43,6 +48,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** The monotonic time before which the pool needs only one tunnel. */
     private long expansionMillis = Long.MIN_VALUE;
 
+    private int consecutiveRefusalCount;
     private boolean closed;
 
     private final class Demand implements Cancellable {
@@ -114,9 +120,15 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     }
 
     @Override
+    public boolean excuseRefusedBuild() {
+        return buildScheduler.excuseRefusal();
+    }
+
+    @Override
     public void handleBuildEnd(TunnelBuild build, @Nullable OriginTunnel tunnel) {
         buildScheduler.recordBuildEnd(build, tunnel != null);
         if (tunnel == null) {
+            maintainTunnels();
             return;
         }
         if (tunnel.getPath().firstHop().needsVerification()
@@ -166,6 +178,36 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         ranking.demoteTunnel(tunnel);
     }
 
+    /** Full relays refuse builds too, so a replacement moves the load to relays that have room for it. */
+    @Override
+    public void handleRefusal(OriginTunnel tunnel) {
+        ranking.demoteTunnel(tunnel);
+        List<OriginTunnel> tunnels = ranking.getTunnels();
+        if (!tunnels.contains(tunnel)) {
+            return;
+        }
+        consecutiveRefusalCount++;
+        tunnels.removeIf(each -> each.isCongested() || each.getHealth() == TunnelHealth.SUSPECT);
+        if (isStarved()) {
+            context.firstHops().recordFailure(tunnel.getPath().firstHop(), FirstHop.Failure.FAILED_PROBE);
+        }
+        if (tunnels.size() < MIN_UNCONGESTED_TUNNEL_COUNT && buildScheduler.hasBudget(isStarved())) {
+            retireTunnel(tunnel);
+            maintainTunnels();
+        }
+    }
+
+    @Override
+    public void handleAdmittedRequest() {
+        consecutiveRefusalCount = 0;
+    }
+
+    /** Returns whether so many requests in a row were refused that the cause is what the tunnels share: the first hops. */
+    private boolean isStarved() {
+        return consecutiveRefusalCount >= STARVATION_REFUSAL_COUNT
+                && ranking.getUsableTunnels().stream().allMatch(OriginTunnel::isCongested);
+    }
+
     private void scheduleExpansion(OriginTunnel tunnel) {
         expansionMillis =
                 Math.min(expansionMillis, context.getNowMillis() + tunnel.getRoundTripMillis() + STORE_MILLIS);
@@ -201,7 +243,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                         deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
             }
         }
-        if (paths.size() < targetCount) {
+        if (paths.size() < targetCount && (buildScheduler.hasBudget(isStarved()) || needsBuildsUrgently(targetCount))) {
             buildScheduler.startBuilds(paths, targetCount);
         }
         List<TunnelPath> workingPaths = getWorkingPaths();
@@ -210,6 +252,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             deadlineMillis = nowMillis + INCOMPLETE_POLL_MILLIS;
         }
         maintenanceTimer.setDeadline(deadlineMillis);
+    }
+
+    private boolean needsBuildsUrgently(int targetCount) {
+        List<TunnelPath> workingPaths = getWorkingPaths();
+        return 2 * workingPaths.size() < targetCount || workingPaths.stream().anyMatch(TunnelPath::fallback);
     }
 
     private List<TunnelPath> getWorkingPaths() {

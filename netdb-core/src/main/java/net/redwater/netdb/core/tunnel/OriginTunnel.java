@@ -22,6 +22,9 @@ import net.redwater.netdb.core.tunnel.onion.Reassembler;
 final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listener {
     private static final int MAX_PENDING_REQUESTS = 4096;
 
+    /** How long after a refusal one of the relays is assumed to be full. */
+    private static final long CONGESTION_MILLIS = 10_000;
+
     private final OriginContext context;
     private final TunnelPath path;
     private final OriginCipher cipher;
@@ -34,6 +37,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private final long expiryMillis;
     private int lastSequence;
     private int lastMessageId;
+    private long refusalMillis = FirstHop.NEVER;
     private boolean closed;
 
     /** The pool that owns a tunnel. */
@@ -50,6 +54,12 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
         /** A request got no useful response. Floodfills can cause this, so it may only affect the pool's order. */
         void handleMissedResponse(OriginTunnel tunnel);
+
+        /** A relay has refused a cell. */
+        void handleRefusal(OriginTunnel tunnel);
+
+        /** All relays have admitted a request. */
+        void handleAdmittedRequest();
     }
 
     private record PendingRequest(
@@ -115,7 +125,6 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     public void handleCell(Link source, int sequence, byte[] body) {
         Frame frame = cipher.openFrame(sequence, body);
         if (frame.type() == FrameType.REFUSAL) {
-            // This is no answer to the monitor, so a tunnel that refuses everything is probed and replaced.
             handleRefusal(frame.messageId());
             return;
         }
@@ -163,6 +172,10 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     long getCreationMillis() {
         return creationMillis;
+    }
+
+    boolean isCongested() {
+        return context.getNowMillis() - refusalMillis < CONGESTION_MILLIS;
     }
 
     /** Returns the monotonic time from which the pool should replace this tunnel. */
@@ -215,6 +228,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         }
         Response response = pending.sealedRequest().openResponse(message);
         pendingRequests.remove(messageId);
+        listener.handleAdmittedRequest();
         if (response.timedOut() || response.replies().isEmpty()) {
             listener.handleMissedResponse(this);
         }
@@ -222,7 +236,10 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     private void handleRefusal(int truncatedSequence) {
-        listener.handleMissedResponse(this);
+        refusalMillis = context.getNowMillis();
+        // A refusal proves that the tunnel works. Probing or replacing it would only add to the relays' overload.
+        monitor.recordAnswer();
+        listener.handleRefusal(this);
         for (Iterator<PendingRequest> iterator = pendingRequests.values().iterator(); iterator.hasNext(); ) {
             PendingRequest pending = iterator.next();
             if (pending.containsCell(truncatedSequence)) {

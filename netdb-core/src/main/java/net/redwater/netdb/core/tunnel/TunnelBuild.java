@@ -23,7 +23,10 @@ final class TunnelBuild implements OutboundHandshake.Listener {
     interface Listener extends OriginTunnel.Listener {
         void handleLateBuild();
 
-        /** {@code tunnel} is null if the build timed out or was refused; it was then reported as late before. */
+        /** Reports that a relay has refused a build. Returns false if the build is to count as late. */
+        boolean excuseRefusedBuild();
+
+        /** {@code tunnel} is null if the build timed out or was refused. */
         void handleBuildEnd(TunnelBuild build, @Nullable OriginTunnel tunnel);
     }
 
@@ -99,10 +102,9 @@ final class TunnelBuild implements OutboundHandshake.Listener {
                         listener));
     }
 
-    /** Counts as a late build, so that the backoff also bounds how fast refusals can make a pool draw paths. */
     @Override
     public void handleRefusal() {
-        if (!late) {
+        if (!late && !listener.excuseRefusedBuild()) {
             reportLateBuild();
         }
         abandonBuild();

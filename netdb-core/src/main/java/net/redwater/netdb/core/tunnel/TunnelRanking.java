@@ -47,7 +47,7 @@ final class TunnelRanking {
 
     /**
      * Returns the tunnels for requests. A hedge prefers a disjoint tunnel to a better-ranked one, so those that are more
-     * likely to be broken than the best one are left out.
+     * likely to be broken or refused than the best one are left out.
      */
     List<OriginTunnel> getUsableTunnels() {
         int lowestRisk =
@@ -59,7 +59,7 @@ final class TunnelRanking {
 
     private static int getRiskLevel(OriginTunnel tunnel) {
         return switch (tunnel.getHealth()) {
-            case RESPONSIVE, UNVERIFIED -> 0;
+            case RESPONSIVE, UNVERIFIED -> tunnel.isCongested() ? 2 : 0;
             case NEW -> tunnel.getPath().firstHop().isDown() ? 2 : 1;
             case SUSPECT, FAILED -> 3;
         };

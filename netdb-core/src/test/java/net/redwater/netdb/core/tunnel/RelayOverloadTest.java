@@ -49,6 +49,52 @@ class RelayOverloadTest {
     }
 
     @Test
+    void refusingTunnelIsWithheldButNeitherProbedNorReplaced() {
+        TunnelPool pool = network.createClientPool();
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fillUplink(network.getRelay(tunnel, 2));
+        network.awaitResponse(tunnel, network.createRequest());
+        List<DatagramType> types = new ArrayList<>();
+        network.network.setFilter(datagram -> types.add(datagram.getType()));
+
+        network.scheduler.advanceTime(5_000);
+        assertThat(pool.getTunnels()).hasSize(3).doesNotContain(tunnel);
+        network.scheduler.advanceTime(6_000);
+
+        assertThat(pool.getTunnels()).contains(tunnel);
+        assertThat(types).isSubsetOf(DatagramType.LINK_ACK);
+    }
+
+    @Test
+    void fullFirstHopsAreBypassed() {
+        TunnelPool pool = network.createClientPool();
+        Set<RecordKey> firstHops = TunnelTestNetwork.getFirstHopKeys(pool);
+        List<Response> responses = new ArrayList<>();
+
+        for (int index = 0; index < 20; index++) {
+            firstHops.forEach(key -> fillUplink(network.getRelay(key)));
+            pool.getTunnels().stream().limit(1).forEach(tunnel -> tunnel.send(network.createRequest(), responses::add));
+            network.scheduler.advanceTime(100);
+        }
+
+        assertThat(responses.get(0).relayBusy()).isTrue();
+        assertThat(responses.get(responses.size() - 1).relayBusy()).isFalse();
+    }
+
+    @Test
+    void poolWithWorkingTunnelsRationsBuildsThatFail() {
+        TunnelPool pool = network.createClientPool();
+        Tunnel tunnel = pool.getTunnels().get(0);
+        network.getRelay(tunnel, 2).host.crashProcess();
+        network.network.setFilter(datagram -> datagram.getType() != DatagramType.BUILD_REPLY);
+        tunnel.send(network.createRequest(), response -> {});
+
+        network.scheduler.advanceTime(60_000);
+
+        assertThat(network.getStartedBuildCount()).isBetween(8L, 25L);
+    }
+
+    @Test
     void refusedBuildIsReportedToTheOriginAndLeavesNoState() {
         Set<RecordKey> firstHops = TunnelTestNetwork.getFirstHopKeys(network.createClientPool());
         int relayedTunnelCount = network.countRelayedTunnels();
@@ -117,7 +163,7 @@ class RelayOverloadTest {
 
     private void fillUplink(TunnelTestNetwork.Router relay) {
         Endpoint sink = network.network.addHost().getEndpoint();
-        for (int byteCount = 0; byteCount < 0.9 * BYTES_PER_SECOND; byteCount += 1000) {
+        while (relay.loadControl.getQueueDelayMillis() < 900) {
             relay.loadControl.getTransport().send(sink, new byte[972]);
         }
     }
