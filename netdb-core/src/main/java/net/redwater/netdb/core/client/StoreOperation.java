@@ -33,10 +33,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
     /** The replicas of each group that ask for the upload at once. The fastest gets it, and the rest cost a datagram. */
     private static final int FLOOD_CANDIDATES_PER_GROUP = 2;
 
-    /** A flood takes longer than uploads to each replica do. */
+    /** The first attempt waits for a flood. Later ones usually find the record on most replicas, unless it was refused. */
     private static final long FLOOD_FAN_OUT_TIMEOUT_MILLIS = 1200;
 
-    private static final long DIRECT_FAN_OUT_TIMEOUT_MILLIS = 800;
+    private static final long RETRY_FAN_OUT_TIMEOUT_MILLIS = 800;
 
     /** Time for retransmissions in the tunnel, within the attempt that confirmations must fit. */
     private static final long ATTEMPT_MARGIN_MILLIS = 600;
@@ -108,11 +108,12 @@ final class StoreOperation implements AttemptScheduler.Operation {
         }
         earliestAttemptMillis = attempt.startMillis() + backoff.recordAttempt(attempt.index());
         // Uploads to all replicas bypass one that does not flood, but in an overload the last relay cannot afford them.
-        boolean uploadToAll =
-                attempt.index() > 0 && solver.getQuery().workNonce() == 0 && !states.areOverloaded(getGroups());
+        boolean refused = solver.getQuery().workNonce() != 0
+                || states.isAnyBusy(getGroups().senior());
+        boolean uploadToAll = scheduler.getResponseCount() > 0 && !refused;
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         long timeoutMillis = Math.max(
-                uploadToAll ? DIRECT_FAN_OUT_TIMEOUT_MILLIS : FLOOD_FAN_OUT_TIMEOUT_MILLIS,
+                attempt.index() == 0 || refused ? FLOOD_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
                 Math.min(roundTripMillis, StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis));
         return new Request(
                 uploadToAll

@@ -27,19 +27,24 @@ final class Flooder {
     }
 
     /**
-     * Floods {@code record} with the proof of work of {@code query}, at the expense of the store's {@code flow}.
+     * Floods {@code record} if {@code query} asks for that, with its proof of work, at the expense of {@code flow}.
      *
-     * @param mayInline whether a record that fits is sent in the query. That halves the datagrams, but wastes its bytes
-     *     on each replica that has it already or refuses it.
+     * @param congested whether bytes are scarce. A record inside the query halves the datagrams, but is wasted on each
+     *     replica that has it already or refuses it.
      */
-    void floodRecord(StoreQuery query, SignedRecord record, Flow flow, boolean mayInline) {
-        if (activeFloodCount == MAX_ACTIVE_FLOOD_COUNT) {
+    void floodRecord(StoreQuery query, SignedRecord record, Flow flow, boolean congested) {
+        byte[] bytes = record.getBytes();
+        List<Contact> peers = placement.getWritePeers(query.routingKey());
+        if (!query.requestsFlood() || activeFloodCount == MAX_ACTIVE_FLOOD_COUNT) {
+            // The publisher may have left out the other replicas, which would then fetch the record from this one.
+            flow.chargeUploads(bytes.length, peers.size());
             return;
         }
         activeFloodCount++;
-        byte[] bytes = record.getBytes();
-        List<Contact> peers = placement.getWritePeers(query.routingKey());
-        boolean inline = mayInline && bytes.length <= StoreQuery.MAX_INLINE_RECORD_BYTES;
+        // After AWAIT_FLOOD, an earlier flood has probably reached most replicas.
+        boolean inline = !congested
+                && query.delivery() == StoreQuery.Delivery.UPLOAD_AND_FLOOD
+                && bytes.length <= StoreQuery.MAX_INLINE_RECORD_BYTES;
         StoreQuery offer = new StoreQuery(query.routingKey(), record.getStamp(), query.workNonce())
                 .withDelivery(StoreQuery.Delivery.UPLOAD_ONLY);
         byte[] payload = (inline ? offer.withInlineRecord(bytes) : offer).encode(RequestType.FLOOD);

@@ -34,8 +34,8 @@ final class StoreHandler implements RequestHandler {
     /** The time that an upload and its flood take on links with a round trip of 200 ms. */
     private static final long FLOOD_TIMEOUT_MILLIS = 500;
 
-    /** The pressure of the store share from which this replica leaves the flood to others if it can. */
-    private static final double DEFERRAL_PRESSURE = 0.2;
+    /** The uplink's queue delay from which this replica leaves the flood to others if it can. */
+    private static final long CONGESTED_DELAY_MILLIS = 20;
 
     private final Environment environment;
     private final LoadControl loadControl;
@@ -99,7 +99,7 @@ final class StoreHandler implements RequestHandler {
     /** Returns how long to wait for the record from another sender, before asking that of {@code waiter} for it. */
     private long getDeferralMillis(Waiter waiter) {
         return switch (waiter.query.delivery()) {
-            case UPLOAD_AND_FLOOD -> isCongested() ? UPLOAD_DEFERRAL_MILLIS : 0;
+            case UPLOAD_AND_FLOOD -> isCongested() || pricing.getLoadPriceBits() > 0 ? UPLOAD_DEFERRAL_MILLIS : 0;
             case AWAIT_FLOOD -> FLOOD_TIMEOUT_MILLIS;
             case UPLOAD_ONLY -> waiters.hasFlood(waiter.query) ? UPLOAD_DEFERRAL_MILLIS : 0;
             case INLINE -> 0;
@@ -114,9 +114,17 @@ final class StoreHandler implements RequestHandler {
             refuseAsBusy(waiter, 0);
             return false;
         }
-        int priceBits = missing ? getPriceBits(waiter) : 0;
-        if (priceBits > 0 && ProofOfWork.countBits(environment.crypto(), query) < priceBits) {
-            unpaidCounter.increment();
+        // A store needs no bandwidth of this replica for a flood if another replica floods it.
+        int priceBits = missing
+                ? getPriceBits(
+                        query,
+                        isBacklogged()
+                                || (waiter.fromPublisher
+                                        && loadControl
+                                                .getShare(TrafficClass.STORE)
+                                                .isFull()))
+                : 0;
+        if (!isPaid(query, priceBits)) {
             refuseAsBusy(waiter, priceBits);
             return false;
         }
@@ -132,26 +140,43 @@ final class StoreHandler implements RequestHandler {
         return admitted;
     }
 
-    /** A flood's bandwidth was paid for at its sender, but its disk writes and its space are paid for here. */
-    private int getPriceBits(Waiter waiter) {
-        int loadPriceBits = waiter.fromPublisher || isBacklogged() ? pricing.getLoadPriceBits() : 0;
-        return Math.max(loadPriceBits, pricing.getSpacePriceBits(waiter.query.routingKey()));
+    private int getPriceBits(StoreQuery query, boolean addsLoad) {
+        return Math.max(addsLoad ? pricing.getLoadPriceBits() : 0, pricing.getSpacePriceBits(query.routingKey()));
+    }
+
+    private boolean isPaid(StoreQuery query, int priceBits) {
+        boolean paid = priceBits == 0 || ProofOfWork.countBits(environment.crypto(), query) >= priceBits;
+        if (!paid) {
+            unpaidCounter.increment();
+        }
+        return paid;
+    }
+
+    /** Returns whether this replica can pass on the record of a store. Otherwise it refuses the store. */
+    private boolean admitFlood(Waiter waiter) {
+        if (isPaid(waiter.query, pricing.getLoadPriceBits())) {
+            if (loadControl.getShare(TrafficClass.FLOOD).getPressure() < 1) {
+                return true;
+            }
+            pricing.recordOverload();
+        }
+        if (waiters.removeWaiter(waiter)) {
+            refuseAsBusy(waiter, getPriceBits(waiter.query, true));
+        }
+        return false;
     }
 
     private boolean isBacklogged() {
         return Math.max(waiters.getOccupancy(), store.getWriteBacklog()) >= MAX_FREE_BACKLOG;
     }
 
-    private double getStorePressure() {
-        return loadControl.getShare(TrafficClass.STORE).getPressure();
-    }
-
     private boolean isCongested() {
-        return getStorePressure() >= DEFERRAL_PRESSURE;
+        return loadControl.getQueueDelayMillis() >= CONGESTED_DELAY_MILLIS;
     }
 
     private void acquireRecordIfMissing(Waiter waiter) {
-        if (!store.isMissing(waiter.query.routingKey(), waiter.query.stamp())) {
+        if (!store.isMissing(waiter.query.routingKey(), waiter.query.stamp())
+                || (waiter.fromPublisher && !admitFlood(waiter))) {
             return;
         }
         byte[] inlineRecord = waiter.query.inlineRecord();
@@ -166,11 +191,7 @@ final class StoreHandler implements RequestHandler {
         RoutingKey routingKey = waiter.query.routingKey();
         VersionStamp stamp = waiter.query.stamp();
         // Queries are cheap, so more of them may have been admitted than there is bandwidth to flood.
-        if (waiter.fromPublisher && store.isMissing(routingKey, stamp) && getStorePressure() >= 1) {
-            pricing.recordOverload();
-            if (waiters.removeWaiter(waiter)) {
-                refuseAsBusy(waiter, getPriceBits(waiter));
-            }
+        if (waiter.fromPublisher && store.isMissing(routingKey, stamp) && !admitFlood(waiter)) {
             return;
         }
         SignedRecord record;
@@ -185,12 +206,10 @@ final class StoreHandler implements RequestHandler {
             }
             return;
         }
-        if (waiter.fromPublisher && waiter.query.requestsFlood() && store.isMissing(routingKey, record.getStamp())) {
+        if (waiter.fromPublisher && store.isMissing(routingKey, record.getStamp())) {
             Flow flow =
-                    loadControl.createFlow(TrafficClass.STORE, stamp.headerHashPrefix(), waiter.request.getSource());
-            // After AWAIT_FLOOD, an earlier flood has probably reached most replicas.
-            boolean isFirstFlood = waiter.query.delivery() == StoreQuery.Delivery.UPLOAD_AND_FLOOD;
-            flooder.floodRecord(waiter.query, record, flow, isFirstFlood && !isCongested());
+                    loadControl.createFlow(TrafficClass.FLOOD, stamp.headerHashPrefix(), waiter.request.getSource());
+            flooder.floodRecord(waiter.query, record, flow, isCongested());
         }
         store.putRecord(routingKey, record, durable -> {
             if (!durable) {

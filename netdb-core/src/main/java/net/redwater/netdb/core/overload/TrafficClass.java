@@ -16,11 +16,13 @@ public enum TrafficClass {
     REPLICATION(0.10, 300),
     /** Tables and relay samples. */
     DOWNLOAD(0.04, 200),
-    /** Replies to stores, and the floods that they cause. */
+    /** Replies to stores. They are small, and a refused one makes the publisher ask every replica again. */
     STORE(0.10, 200),
     ATTESTATION(0.08, 200),
     LOOKUP(0.45, 120),
     PROXY(0.05, 120),
+    /** The floods that this replica starts. Any replica can do that, so one that needs its uplink for lookups does not. */
+    FLOOD(0.03, 100),
     /** Refusing every query of a tenfold overload would take more than the whole limit, so refusals have a share too. */
     REFUSAL(0.06, 20);
 

@@ -50,7 +50,7 @@ class PublishCostTest {
     void retryThatUploadsToAllReplicasCausesNoFlood() {
         ignoreQueries(RequestType.STORE, fixture.getClosest());
         keepAlive();
-        fixture.advanceTime(500);
+        fixture.advanceTime(1_100);
         restoreReplicas();
         ignoreQueries(RequestType.FLOOD, fixture.getClosest());
 
