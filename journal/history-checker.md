@@ -66,6 +66,10 @@ One allowance is new. A reader with fewer than 3 running routers outside NAT on 
 forbids asking directly, so no implementation can answer. Only `BUSY` and `UNAVAILABLE` are excused there, and counted under
 `outside_precondition`. A stale answer, `NOT_FOUND` or a call that never ends is still a violation.
 
+The first version of the rule for cut-off readers demanded too much (seeds 2310, 4686 and 5070). Six of the closest were down
+during an unconfirmed save, and restarted inside a later partition. To their side, that run is the same as one without the
+save, in which it must return the older version. Such a save now counts as made on the other side.
+
 Seeds 1 to 500 on the routers of `43cc509`, with all changes together:
 
 | Checker | Failing seeds |

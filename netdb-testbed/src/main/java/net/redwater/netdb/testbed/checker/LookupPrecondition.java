@@ -1,6 +1,5 @@
 package net.redwater.netdb.testbed.checker;
 
-import java.util.function.Predicate;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +35,7 @@ final class LookupPrecondition {
     @Nullable
     Operation findRequiredSave(KeyHistory key) {
         return key.findNewestSave(
-                startMicros,
-                save -> save.endMicros() + allowanceMicros < cutOffMicros
-                        || !isSeparatedFrom(
-                                save.routerIndex(), save.startMicros(), save.endMicros() + allowanceMicros));
+                startMicros, save -> cutOffMicros == FaultInterval.NEVER || !isBeyondPartition(save, key));
     }
 
     /** Returns whether the reader ran throughout the lookup, and did not fail it for lack of any possible tunnel (R11). */
@@ -49,16 +45,34 @@ final class LookupPrecondition {
     }
 
     boolean holdsForReplicas(Neighborhood neighborhood, Operation save) {
-        Predicate<RouterTimeline> isFaulty = replica -> replica.isFaulty(startMicros, endMicros);
-        if (cutOffMicros != FaultInterval.NEVER) {
-            isFaulty = replica -> replica.isFaultyOnItsSide(startMicros, endMicros)
-                    || isSeparatedFrom(replica.index(), startMicros - FaultInterval.RECOVERY_MICROS, endMicros);
-        }
         // A reader that is cut off keeps the table of that moment (R15).
-        return neighborhood.isBelowOneThird(isFaulty, Math.min(cutOffMicros, startMicros), startMicros, endMicros)
+        return neighborhood.isBelowOneThird(
+                        this::isFaultyForReader, Math.min(cutOffMicros, startMicros), startMicros, endMicros)
                 && neighborhood.hasTolerableDataLoss(
                         new Period(save.startMicros() - allowanceMicros, save.endMicros() + allowanceMicros),
                         endMicros);
+    }
+
+    private boolean isBeyondPartition(Operation save, KeyHistory key) {
+        if (save.endMicros() + allowanceMicros >= cutOffMicros) {
+            return isSeparatedFrom(save.routerIndex(), save.startMicros(), save.endMicros() + allowanceMicros);
+        }
+        return !save.outcome().isConfirmed()
+                && key.getNeighborhoodAt(lookup.getStartWallTimeMillis()).getClosest(cutOffMicros).stream()
+                        .allMatch(replica -> isFaultyForReader(replica) || isOutOfContactSince(replica, save));
+    }
+
+    /** Returns whether {@code replica} has been down or cut off without a break from {@code save} until the lookup. */
+    private boolean isOutOfContactSince(RouterTimeline replica, Operation save) {
+        return replica.listOutages().stream()
+                .anyMatch(outage -> outage.contains(save.endMicros()) && outage.contains(startMicros));
+    }
+
+    private boolean isFaultyForReader(RouterTimeline replica) {
+        return cutOffMicros == FaultInterval.NEVER
+                ? replica.isFaulty(startMicros, endMicros)
+                : replica.isFaultyOnItsSide(startMicros, endMicros)
+                        || isSeparatedFrom(replica.index(), startMicros - FaultInterval.RECOVERY_MICROS, endMicros);
     }
 
     private boolean isTunnelPossible() {

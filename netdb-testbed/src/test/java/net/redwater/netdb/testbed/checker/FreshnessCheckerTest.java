@@ -189,6 +189,17 @@ class FreshnessCheckerTest {
     }
 
     @Test
+    void requiresAnEarlierSaveOfACutOffReaderOnlyIfAReplicaOnItsSideCouldHaveIt() {
+        run.addFault(CRASHED, 15, 35, 0, 1, 2, 3, 4, 5);
+        run.addSave(20, false);
+        run.addPartition(30, 50, 0, 1, 2, 3, 4, 5, SyntheticRun.READER);
+        run.addPartition(60, 80, 0, 1, 2, 3, 4, 5, SyntheticRun.READER);
+        run.addLookup(45, createFound(newVersion, false));
+        run.addLookup(70, createFound(newVersion, false));
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
     void exemptsOnlyTheRefusalsOfAReaderWithoutThreeRelays() {
         int[] otherIndexes = IntStream.range(2, SyntheticRun.READER).toArray();
         run.setEstablishedSecond(SyntheticRun.NEVER, otherIndexes);
