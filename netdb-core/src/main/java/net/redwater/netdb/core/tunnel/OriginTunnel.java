@@ -124,11 +124,12 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     @Override
     public void handleCell(Link source, int sequence, byte[] body) {
         Frame frame = cipher.openFrame(sequence, body);
+        // A refusal also proves that the tunnel works. Probing or replacing it would add to the relays' overload.
+        monitor.recordAnswer(sequence);
         if (frame.type() == FrameType.REFUSAL) {
             handleRefusal(frame.messageId());
             return;
         }
-        monitor.recordAnswer(sequence);
         if (frame.type() == FrameType.PROBE) {
             handleProbeEcho(frame);
         } else if (frame.type() == FrameType.MESSAGE) {
@@ -237,8 +238,6 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     private void handleRefusal(int truncatedSequence) {
         refusalMillis = context.getNowMillis();
-        // A refusal proves that the tunnel works. Probing or replacing it would only add to the relays' overload.
-        monitor.recordAnswer();
         listener.handleRefusal(this);
         for (Iterator<PendingRequest> iterator = pendingRequests.values().iterator(); iterator.hasNext(); ) {
             PendingRequest pending = iterator.next();
