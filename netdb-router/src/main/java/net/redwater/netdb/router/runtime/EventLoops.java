@@ -39,7 +39,7 @@ public final class EventLoops implements AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory("netdb-loop"),
-                useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                useEpoll ? EpollIoHandler.newFactory(0, WakeUpModerator::new) : NioIoHandler.newFactory());
         group.forEach(executor -> loops.add(new RouterLoop((EventLoop) executor, errorHandler, useEpoll)));
     }
 
