@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.Output;
-import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.multihost.HostOptions;
 import net.redwater.netdb.testbed.multihost.HostRun;
@@ -65,11 +64,8 @@ final class ScenarioRunHostCommand implements Callable<Integer> {
             description = "Batch timers and link delays to save wake-ups (default: ${DEFAULT-VALUE}).")
     private int timerResolutionMillis = 1;
 
-    @Option(
-            names = "--max-key-queries-per-second",
-            paramLabel = "N",
-            description = "The rate of one key above which a floodfill refers to proxies (default: ${DEFAULT-VALUE}).")
-    private int maxKeyQueriesPerSecond = NodeOptions.DEFAULT_MAX_KEY_QUERIES_PER_SECOND;
+    @Mixin
+    private KeyRateOption keyRate;
 
     @Mixin
     private ThreadCountOption threads;
@@ -85,7 +81,7 @@ final class ScenarioRunHostCommand implements Callable<Integer> {
                     "--start-time is " + startTimeSeconds + ", expected Unix seconds at most one day from now");
         }
         HostOptions hostOptions =
-                new HostOptions(threads.getThreadCount(), timerResolutionMillis, maxKeyQueriesPerSecond);
+                new HostOptions(threads.getThreadCount(), timerResolutionMillis, keyRate.createCustomizer());
         Scenario scenario = options.readScenario();
         PublishHistory publishes = new HostRun(scenario, options.readSybilNonces(scenario), dataDirectory)
                 .runRouters(

@@ -2,7 +2,6 @@ package net.redwater.netdb.cli.scenario;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.simulator.ProcessorModel;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
@@ -37,6 +36,9 @@ final class ScenarioSimulateCommand implements Callable<Integer> {
     private int datagramMicros;
 
     @Mixin
+    private KeyRateOption keyRate;
+
+    @Mixin
     private ReportOutput output;
 
     @Override
@@ -46,7 +48,7 @@ final class ScenarioSimulateCommand implements Callable<Integer> {
                 threads.getThreadCount(), realCrypto, new ProcessorModel(hostCount, datagramMicros));
         output.createDirectory();
         ScenarioSimulation.Result result =
-                ScenarioSimulation.run(scenario, options, NodeCustomizer.NONE, output::printProgress);
+                ScenarioSimulation.run(scenario, options, keyRate.createCustomizer(), output::printProgress);
         output.writeCounters(result.run().counters());
         return output.writeReport(result.report());
     }

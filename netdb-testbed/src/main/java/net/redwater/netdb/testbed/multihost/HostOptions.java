@@ -1,6 +1,5 @@
 package net.redwater.netdb.testbed.multihost;
 
-import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 
 /**
@@ -8,10 +7,9 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
  *
  * @param timerResolutionMillis 1 by default, because coarser timers add to the measured latency. Use 10 on small virtual
  *     machines, where it saves about a sixth of the processor time; see journal/real-machines.md
- * @param maxKeyQueriesPerSecond the {@link NodeOptions#maxKeyQueriesPerSecond} of every local router
+ * @param customizer applies to every local router
  */
-public record HostOptions(int eventLoopCount, int timerResolutionMillis, int maxKeyQueriesPerSecond)
-        implements NodeCustomizer {
+public record HostOptions(int eventLoopCount, int timerResolutionMillis, NodeCustomizer customizer) {
     /** Coarser timers would delay acknowledgments beyond the margin of a link's retransmission timeout. */
     private static final int MAX_TIMER_RESOLUTION_MILLIS = 20;
 
@@ -20,14 +18,5 @@ public record HostOptions(int eventLoopCount, int timerResolutionMillis, int max
             throw new IllegalArgumentException("timerResolutionMillis is " + timerResolutionMillis + ", expected 1 to "
                     + MAX_TIMER_RESOLUTION_MILLIS);
         }
-        if (maxKeyQueriesPerSecond < NodeOptions.MIN_KEY_QUERIES_PER_SECOND) {
-            throw new IllegalArgumentException("maxKeyQueriesPerSecond is " + maxKeyQueriesPerSecond
-                    + ", expected at least " + NodeOptions.MIN_KEY_QUERIES_PER_SECOND);
-        }
-    }
-
-    @Override
-    public NodeOptions customizeOptions(NodeOptions options) {
-        return options.withMaxKeyQueriesPerSecond(maxKeyQueriesPerSecond);
     }
 }

@@ -84,7 +84,7 @@ public final class HostRun {
             }
             if (!over) {
                 progress.accept("host " + hosts.localIndex() + " is ready; the start time is " + startTime);
-                driveRouters(host, options, log, progress);
+                driveRouters(host, options.customizer(), log, progress);
             }
         }
         return importHistory(FrameLog.readFrames(historyFile)).getPublishes();
