@@ -34,17 +34,25 @@ final class QueryServer {
     }
 
     void handleQuery(Endpoint source, QueryDatagram datagram) {
-        if (!context.loadControl().submitHandshake(source, () -> serveQuery(source, datagram))) {
+        if (!handleRetransmission(source, datagram)
+                && !context.loadControl().submitHandshake(source, () -> serveQuery(source, datagram))) {
             context.refusals().refuseUndecrypted(source, datagram.queryId());
         }
     }
 
-    private void serveQuery(Endpoint source, QueryDatagram datagram) {
-        ServedQueryTable.Key key = new ServedQueryTable.Key(source, datagram.queryId());
-        ServedQuery knownQuery = table.findQuery(key);
+    /** Returns false if the query is not known, and so needs a key agreement. */
+    private boolean handleRetransmission(Endpoint source, QueryDatagram datagram) {
+        ServedQuery knownQuery = table.findQuery(new ServedQueryTable.Key(source, datagram.queryId()));
         if (knownQuery != null) {
             knownQuery.handleRetransmission(datagram);
-            return;
+        }
+        return knownQuery != null;
+    }
+
+    private void serveQuery(Endpoint source, QueryDatagram datagram) {
+        ServedQueryTable.Key key = new ServedQueryTable.Key(source, datagram.queryId());
+        if (table.findQuery(key) != null) {
+            return; // An earlier copy was waiting in the same queue, and has just been served.
         }
         NoiseN.Result handshake = noise.open(staticKeyPair, datagram.ephemeralKey(), datagram.ciphertext());
         if (handshake == null) {

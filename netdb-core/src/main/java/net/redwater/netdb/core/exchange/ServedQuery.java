@@ -131,8 +131,10 @@ final class ServedQuery implements IncomingRequest {
 
     /** Handles a query with the same source and ID, without a key agreement and without calling the handler again. */
     void handleRetransmission(QueryDatagram query) {
+        // While this thread is behind, its reply was late and not lost, and repeating it would keep the thread behind.
+        boolean replyInFlight = replyDatagram != null && environment.scheduler().isOverloaded();
         // A shorter datagram must not trigger the reply to a longer one (R13).
-        if (query.getMaxReplyPayloadBytes() == maxReplyPayloadBytes) {
+        if (!replyInFlight && query.getMaxReplyPayloadBytes() == maxReplyPayloadBytes) {
             sendLatestDatagram(false);
         }
     }
