@@ -23,6 +23,9 @@ final class AttemptScheduler {
     /** Relays shed all work at half this lag, so beyond it this router's own operations are the cause. */
     private static final long MAX_ATTEMPT_LAG_MILLIS = 250;
 
+    /** No tunnel with a shorter round trip counts as stalled. */
+    private static final long PLAUSIBLE_ROUND_TRIP_MILLIS = 700;
+
     private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
     /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
@@ -140,7 +143,8 @@ final class AttemptScheduler {
             return;
         }
         retryAcquired = false;
-        Attempt attempt = new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis());
+        Attempt attempt =
+                new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis(), getHedgeRoundTripMillis(tunnel));
         SentAttempt sent = new SentAttempt(tunnel, context.getMonotonicMillis());
         sentAttempts.add(sent);
         Request request = operation.createRequest(attempt);
@@ -149,7 +153,7 @@ final class AttemptScheduler {
             scheduleRetry(0);
             return;
         }
-        scheduleAttempt(tunnel.getRoundTripMillis()
+        scheduleAttempt(attempt.hedgeRoundTripMillis()
                 + operation.getHedgeDelayMillis(attempt)
                 + attempt.index() * POLL_INTERVAL_MILLIS);
         sent.request = tunnel.send(request, response -> {
@@ -161,6 +165,18 @@ final class AttemptScheduler {
                 handleResponse(attempt, request, response);
             }
         });
+    }
+
+    /** A relay that stalls probes inflates its tunnel's round trip, and would otherwise leave time for few attempts. */
+    private long getHedgeRoundTripMillis(Tunnel tunnel) {
+        long roundTripMillis = tunnel.getRoundTripMillis();
+        if (roundTripMillis > PLAUSIBLE_ROUND_TRIP_MILLIS) {
+            for (Tunnel other : context.tunnels().getTunnels()) {
+                roundTripMillis = Math.min(
+                        roundTripMillis, Math.max(PLAUSIBLE_ROUND_TRIP_MILLIS, 2 * other.getRoundTripMillis()));
+            }
+        }
+        return roundTripMillis;
     }
 
     private void handleResponse(Attempt attempt, Request request, Response response) {

@@ -96,7 +96,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     public long getHedgeDelayMillis(Attempt attempt) {
         return proxyAttempts.containsAttempt(attempt)
                 ? proxyAttempts.getHedgeDelayMillis(attempt)
-                : Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 4);
+                : Math.max(MIN_HEDGE_DELAY_MILLIS, attempt.hedgeRoundTripMillis() * 3 / 4);
     }
 
     @Override
