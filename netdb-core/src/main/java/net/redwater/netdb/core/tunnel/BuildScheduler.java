@@ -51,7 +51,7 @@ final class BuildScheduler {
     }
 
     /** Starts builds until {@code readyPaths} and the builds that should complete add up to {@code targetCount}. */
-    void startBuilds(List<TunnelPath> readyPaths, int targetCount) {
+    void startBuilds(List<TunnelPath> readyPaths, Set<Contact> suspectRelays, int targetCount) {
         List<TunnelPath> paths = new ArrayList<>(readyPaths);
         for (TunnelBuild build : builds) {
             if (isExpectedToComplete(build)) {
@@ -67,13 +67,13 @@ final class BuildScheduler {
             buildCount = 1;
         } else {
             // These builds will probably fail, so they do not count toward targetCount.
-            context.firstHops().getHopsToRetry().forEach(hop -> startBuild(hop, paths, true));
+            context.firstHops().getHopsToRetry().forEach(hop -> startBuild(hop, paths, suspectRelays, true));
         }
         for (int index = 0; index < buildCount; index++) {
             FirstHop hop = context.firstHops()
-                    .selectHop(paths.stream().map(TunnelPath::firstHop).toList());
+                    .selectHop(paths.stream().map(TunnelPath::firstHop).toList(), suspectRelays);
             if (hop != null) {
-                startBuild(hop, paths, false);
+                startBuild(hop, paths, suspectRelays, false);
             }
         }
     }
@@ -138,13 +138,16 @@ final class BuildScheduler {
     }
 
     /** Starts a build that is disjoint from {@code paths} if it can be, and adds its path to them. */
-    private void startBuild(FirstHop hop, List<TunnelPath> paths, boolean retry) {
+    private void startBuild(FirstHop hop, List<TunnelPath> paths, Set<Contact> suspectRelays, boolean retry) {
         if (builds.size() >= MAX_BUILDS) {
             return;
         }
         lastStartMillis = context.getNowMillis();
         hop.recordAttempt(lastStartMillis);
-        TunnelPath path = context.selector().selectPath(hop, getAvoidedRelays(paths));
+        // A first hop is either down, or sees this router's other tunnels and should not see the far end of one (R11).
+        Set<Contact> unsuitableRelays = new HashSet<>(suspectRelays);
+        unsuitableRelays.addAll(context.firstHops().getContacts());
+        TunnelPath path = context.selector().selectPath(hop, unsuitableRelays, getAvoidedRelays(paths));
         if (path != null) {
             startBuildOnPath(path, paths, retry);
         }

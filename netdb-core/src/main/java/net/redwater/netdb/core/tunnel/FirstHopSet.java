@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Counter;
@@ -65,17 +66,23 @@ final class FirstHopSet {
         return (int) getStickyHops().stream().filter(hop -> !hop.isDown()).count();
     }
 
+    /** Returns the sticky hops and the standbys, including those that are down. */
+    List<Contact> getContacts() {
+        return hops.stream().map(FirstHop::getContact).toList();
+    }
+
     List<FirstHop> getStickyHops() {
         return List.copyOf(hops.subList(0, Math.min(STICKY_COUNT, hops.size())));
     }
 
     /**
      * Returns the first hop for a build, or null if no relay is known: of the first two that work, the one that occurs
-     * least in {@code usedHops}. If none works, it rotates among those that acknowledge builds, or else all.
+     * least in {@code usedHops}. If none works, it rotates among those that acknowledge builds, or else all. A new
+     * standby is none of {@code suspectRelays} if the sample allows.
      */
     @Nullable
-    FirstHop selectHop(List<FirstHop> usedHops) {
-        replenishHops();
+    FirstHop selectHop(List<FirstHop> usedHops, Set<Contact> suspectRelays) {
+        replenishHops(suspectRelays);
         List<FirstHop> candidates = getActiveHops();
         if (candidates.isEmpty()) {
             candidates = hasResponsiveHop()
@@ -120,7 +127,7 @@ final class FirstHopSet {
                 && !getActiveHops().isEmpty()) {
             hops.remove(hop);
             replacementCounter.increment();
-            replenishHops();
+            replenishHops(Set.of());
         }
     }
 
@@ -137,18 +144,17 @@ final class FirstHopSet {
                 .toList();
     }
 
-    private void replenishHops() {
+    private void replenishHops(Set<Contact> suspectRelays) {
         hops.removeIf(hop -> selector.isOutgrown(hop.getSampleSize()));
         boolean drawn = true;
         while (drawn && getActiveHops().size() < STICKY_COUNT) {
-            drawn = drawHop();
+            drawn = drawHop(suspectRelays);
         }
         persistStickyHops();
     }
 
-    private boolean drawHop() {
-        Contact contact =
-                selector.selectFirstHop(hops.stream().map(FirstHop::getContact).toList());
+    private boolean drawHop(Set<Contact> suspectRelays) {
+        Contact contact = selector.selectFirstHop(getContacts(), suspectRelays);
         if (contact == null || (hops.size() == MAX_HOP_COUNT && !evictStandby())) {
             return false;
         }

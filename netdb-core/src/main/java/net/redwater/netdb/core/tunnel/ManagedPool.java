@@ -244,7 +244,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             }
         }
         if (paths.size() < targetCount && (buildScheduler.hasBudget(isStarved()) || needsBuildsUrgently(targetCount))) {
-            buildScheduler.startBuilds(paths, targetCount);
+            buildScheduler.startBuilds(paths, ranking.getSuspectRelays(), targetCount);
         }
         List<TunnelPath> workingPaths = getWorkingPaths();
         if (paths.size() < targetCount || context.selector().shareFloodfillFirstHop(workingPaths)) {

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -48,23 +49,24 @@ final class RelaySelector {
      * sample, because it could match the origin's cells with the queries that it receives (R11).
      */
     @Nullable
-    Contact selectFirstHop(List<Contact> currentHops) {
+    Contact selectFirstHop(List<Contact> currentHops, Set<Contact> suspectRelays) {
         List<Contact> candidates = filterRelays(source.getRelays(), relay -> !currentHops.contains(relay));
         candidates = preferRelays(candidates, this::isPlainRelay);
-        return drawRelay(preferRelays(candidates, relay -> isCompatible(relay, currentHops)));
+        candidates = preferRelays(candidates, relay -> isCompatible(relay, currentHops));
+        return drawRelay(avoidRelays(candidates, suspectRelays));
     }
 
-    /** Returns a path that avoids {@code avoidedRelays} where it can, or null if the sample has too few relays. */
+    /** Returns a path that avoids {@code suspectRelays}, then {@code usedRelays}, or null if the sample has too few relays. In a small sample nearly all relays may be suspect, so only used ones are avoided. */
     @Nullable
-    TunnelPath selectPath(FirstHop firstHop, Set<Contact> avoidedRelays) {
+    TunnelPath selectPath(FirstHop firstHop, Set<Contact> suspectRelays, Set<Contact> usedRelays) {
         int sampleSize = getSampleSize();
         List<Contact> path = new ArrayList<>(List.of(firstHop.getContact()));
         while (path.size() < TunnelLimits.RELAY_COUNT) {
             List<Contact> candidates = filterRelays(source.getRelays(), relay -> isCompatible(relay, path));
             if (sampleSize == RelaySource.SUFFICIENT_SAMPLE_SIZE) {
-                candidates = preferRelays(candidates, this::isPlainRelay);
+                candidates = avoidRelays(preferRelays(candidates, this::isPlainRelay), suspectRelays);
             }
-            Contact next = drawRelay(preferRelays(candidates, relay -> !avoidedRelays.contains(relay)));
+            Contact next = drawRelay(avoidRelays(candidates, usedRelays));
             if (next == null) {
                 return null;
             }
@@ -83,13 +85,13 @@ final class RelaySelector {
             List<Contact> usedLastRelays) {
         Contact first = firstHop.getContact();
         List<Contact> candidates = filterRelays(lastRelays, relay -> isCompatible(relay, List.of(first)));
-        candidates = preferRelays(candidates, relay -> !suspectRelays.contains(relay));
-        Contact last = drawRelay(preferRelays(candidates, relay -> !usedLastRelays.contains(relay)));
+        candidates = avoidRelays(candidates, suspectRelays);
+        Contact last = drawRelay(avoidRelays(candidates, usedLastRelays));
         if (last == null) {
             return null;
         }
         candidates = filterRelays(middleRelays, relay -> isCompatible(relay, List.of(first, last)));
-        Contact middle = drawRelay(preferRelays(candidates, relay -> !suspectRelays.contains(relay)));
+        Contact middle = drawRelay(avoidRelays(candidates, suspectRelays));
         return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
     }
 
@@ -123,6 +125,10 @@ final class RelaySelector {
     @Nullable
     Contact drawRelay(List<Contact> candidates) {
         return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+    }
+
+    private static List<Contact> avoidRelays(List<Contact> relays, Collection<Contact> avoidedRelays) {
+        return preferRelays(relays, relay -> !avoidedRelays.contains(relay));
     }
 
     /** Returns the relays that satisfy {@code preference}, or all if none does. */

@@ -3,7 +3,10 @@ package net.redwater.netdb.core.tunnel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import net.redwater.netdb.core.routing.Contact;
 
 /**
  * The ready tunnels of one pool, in the order in which to use them.
@@ -27,6 +30,13 @@ final class TunnelRanking {
         if (tunnels.remove(tunnel)) {
             tunnels.add(tunnel);
         }
+    }
+
+    Set<Contact> getSuspectRelays() {
+        return tunnels.stream()
+                .filter(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
+                .flatMap(tunnel -> tunnel.getPath().relays().stream())
+                .collect(Collectors.toSet());
     }
 
     long countSuspectTunnels() {

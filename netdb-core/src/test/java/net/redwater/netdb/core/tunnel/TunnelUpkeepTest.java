@@ -3,6 +3,8 @@ package net.redwater.netdb.core.tunnel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -90,6 +92,22 @@ class TunnelUpkeepTest {
                 .isNotEmpty()
                 .flatMap(Tunnel::getRelayKeys)
                 .doesNotContainAnyElementsOf(hostileKeys);
+    }
+
+    @Test
+    void replacementsOnStandbysAvoidTheRelaysOfSuspectTunnels() {
+        List<Tunnel> tunnels = pool.getTunnels();
+        fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL);
+
+        tunnels.get(0).send(fixture.createRequest(), response -> {});
+        fixture.scheduler.runUntil(() -> Collections.disjoint(pool.getTunnels(), tunnels), 5_000);
+        fixture.scheduler.advanceTime(DELAY_MILLIS);
+
+        assertThat(pool.getTunnels())
+                .hasSize(4)
+                .flatMap(Tunnel::getRelayKeys)
+                .noneMatch(key -> tunnels.stream()
+                        .anyMatch(tunnel -> tunnel.getRelayKeys().contains(key)));
     }
 
     @Test
