@@ -125,7 +125,7 @@ final class ReadTally {
             return membership.isConnected() ? Verdict.CONFIRMED : Verdict.UNCONFIRMED;
         }
         boolean sufficient = (Quorum.areMet(groups.getReadQuorums(), this::hasAnswer) && isExhaustive(groups, timedOut))
-                || (retried
+                || ((retried || timedOut)
                         && (!membership.isIsolated() || reachesClosestWriteQuorum(groups, timedOut))
                         && isSufficientWithoutQuorums(groups, timedOut));
         return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
@@ -17,6 +19,7 @@ import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +160,15 @@ class ClientTest {
     }
 
     @Test
+    void singleResponseWithoutWitnessesSufficesAtTheTimeout() {
+        fixture.publish(1);
+        closest.subList(0, 3).forEach(router -> router.host.crashProcess());
+        fixture.clientRouter.channel = limitToOneRequest(fixture.clientRouter.channel);
+
+        assertFound(1, false);
+    }
+
+    @Test
     void answerStaysValidWhenItsReplicaRestarts() {
         fixture.publish(1);
         closest.get(7).host.crashProcess();
@@ -268,6 +280,11 @@ class ClientTest {
         long startMillis = fixture.network.getScheduler().getWallTimeMillis();
         assertFound(1, true);
         return fixture.network.getScheduler().getWallTimeMillis() - startMillis;
+    }
+
+    private static Channel limitToOneRequest(Channel channel) {
+        AtomicBoolean used = new AtomicBoolean();
+        return (request, callback) -> used.getAndSet(true) ? Cancellable.NONE : channel.send(request, callback);
     }
 
     private void serveEverywhere(SignedRecord record) {
