@@ -14,6 +14,9 @@ final class FirstHop {
     /** A late build scores 1. */
     private static final int MISSED_PROBE_SCORE = 3;
 
+    /** A hop that discards half of the cells passes many probes, so each probe takes only 1 off this score. */
+    private static final int CELL_LOSS_SCORE = 4;
+
     private static final long MIN_RETRY_INTERVAL_MILLIS = 1_000;
     private static final int CONFIRMED_FAILURES_TO_REPLACE = 4;
     private static final long MIN_DOWNTIME_TO_REPLACE_MILLIS = 60_000;
@@ -23,6 +26,7 @@ final class FirstHop {
     private boolean unresponsive;
     private long lateBuildCount;
     private long missedProbeCount;
+    private int lossScore;
     private int confirmedFailureCount;
     private long lastAttemptMillis = NEVER;
     private long lastAcknowledgmentMillis = NEVER;
@@ -37,7 +41,9 @@ final class FirstHop {
         /** A build through it did not complete in time. */
         FAILED_BUILD,
         /** A tunnel through it missed a probe. */
-        FAILED_PROBE
+        FAILED_PROBE,
+        /** A tunnel through it lost several cells. */
+        CELL_LOSS
     }
 
     /** {@code sampleSize} is the {@link RelaySelector#getSampleSize} from which {@code contact} was drawn. */
@@ -68,7 +74,7 @@ final class FirstHop {
     }
 
     boolean isDown() {
-        return unresponsive || lateBuildCount + MISSED_PROBE_SCORE * missedProbeCount >= DOWN_SCORE;
+        return unresponsive || lateBuildCount + MISSED_PROBE_SCORE * missedProbeCount + lossScore >= DOWN_SCORE;
     }
 
     boolean isResponsive() {
@@ -81,7 +87,7 @@ final class FirstHop {
 
     /** Returns whether new tunnels must pass a full-size probe, since a hop may forward builds but discard cells. */
     boolean needsVerification() {
-        return missedProbeCount > 0;
+        return missedProbeCount > 0 || lossScore > 0;
     }
 
     boolean isRetryDue(long nowMillis) {
@@ -118,6 +124,7 @@ final class FirstHop {
 
     void recordVerification() {
         missedProbeCount = 0;
+        lossScore = Math.max(0, lossScore - 1);
     }
 
     /**
@@ -135,5 +142,8 @@ final class FirstHop {
         unresponsive |= failure == Failure.UNRESPONSIVE;
         lateBuildCount += failure == Failure.FAILED_BUILD ? 1 : 0;
         missedProbeCount += failure == Failure.FAILED_PROBE ? 1 : 0;
+        if (failure == Failure.CELL_LOSS) {
+            lossScore = Math.min(2 * CELL_LOSS_SCORE, lossScore + CELL_LOSS_SCORE);
+        }
     }
 }

@@ -1,9 +1,13 @@
 package net.redwater.netdb.core.tunnel;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
@@ -17,8 +21,8 @@ import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
 import net.redwater.netdb.core.wire.RequestType;
 
 /**
- * Tracks which floodfills this router can reach. It pings one at a fixed interval, and surveys many if the result is not
- * the expected one.
+ * Tracks which floodfills this router can reach. It pings two at a fixed interval, and surveys many if several results
+ * are unexpected.
  *
  * <p>Pools only read its state. If a failed tunnel caused a ping, the floodfill could attribute the build or query that
  * follows to the ping's source (R11).
@@ -36,12 +40,15 @@ final class FloodfillSurvey {
     private static final long SMALL_TABLE_INTERVAL_MILLIS = 1_000;
     private static final long INTERVAL_MILLIS = 10_000;
 
-    private static final int CONFIRMATION_PING_COUNT = 4;
+    private static final int PINGS_PER_ROUND = 2;
+
+    /** A few floodfills are always down or slow, so a survey takes this many unexpected results in two rounds. */
+    private static final int MIN_CHANGE_COUNT = 2;
 
     /** Overloaded floodfills are silent too, so surveys have a budget. A partition takes two. */
     private static final int MAX_SURVEY_BURST = 6;
 
-    private static final int PINGS_PER_SURVEY = 5;
+    private static final int ROUNDS_PER_SURVEY = 5;
 
     private final Environment environment;
     private final RecordKey ownKey;
@@ -49,16 +56,18 @@ final class FloodfillSurvey {
     private final Channel channel;
     private final Runnable outageListener;
 
-    /** Its time is {@link #pingCount}. */
-    private final LeakyBucket recentSurveys = new LeakyBucket(1.0 / PINGS_PER_SURVEY, 0);
+    /** Its time is {@link #roundCount}. */
+    private final LeakyBucket recentSurveys = new LeakyBucket(1.0 / ROUNDS_PER_SURVEY, 0);
 
     private final RoundTripEstimator roundTrip = new RoundTripEstimator(MAX_TIMEOUT_MILLIS);
-    private List<Contact> surveyed = List.of();
+    private final Set<Contact> responders = new LinkedHashSet<>();
+    private final Set<Contact> silent = new LinkedHashSet<>();
 
-    /** Empty unless the last survey found an outage. */
-    private Set<Contact> silent = Set.of();
+    /** Drawn without replacement, so that a table of a few floodfills is covered within seconds. */
+    private final Deque<Contact> pingQueue = new ArrayDeque<>();
 
-    private long pingCount;
+    private long roundCount;
+    private long previousChangeCount;
     private boolean pingScheduled;
     private boolean surveying;
 
@@ -81,24 +90,22 @@ final class FloodfillSurvey {
         scheduleFirstPing();
     }
 
-    /** Returns whether more than a quarter of the floodfills in the last survey were silent. */
+    /** Returns whether more than a quarter of the floodfills seem to be silent. */
     boolean hasFoundOutage() {
-        return !silent.isEmpty();
+        return 4 * silent.size()
+                > Math.min(Request.MAX_TARGETS, membership.getTable().size());
     }
 
     boolean isSurveying() {
         return surveying;
     }
 
-    /** Returns the floodfills that answered the last survey. */
     List<Contact> getResponders() {
-        return surveyed.stream()
-                .filter(floodfill -> !silent.contains(floodfill))
-                .toList();
+        return List.copyOf(responders);
     }
 
     /**
-     * Returns every other floodfill that is not known to be part of an outage. Last relays are drawn from these, because
+     * Returns every other floodfill that is not known to be silent. Last relays are drawn from these, because
      * a responder could narrow the origin down to the routers that have pinged it (R11).
      */
     List<Contact> getCandidates() {
@@ -120,50 +127,74 @@ final class FloodfillSurvey {
         if (!membership.isReadable() || environment.scheduler().isOverloaded()) {
             return;
         }
-        pingCount++;
-        // During an outage only the surveyed floodfills have an expected result.
-        List<Contact> targets = hasFoundOutage()
-                ? RandomSelection.selectElements(environment.random(), surveyed, 1)
-                : selectFloodfills(1);
+        roundCount++;
+        List<Contact> targets = pollTargets();
         long startMillis = environment.clock().getMonotonicMillis();
         sendPings(targets, silentTargets -> {
             if (silentTargets.isEmpty()) {
                 roundTrip.addSample(environment.clock().getMonotonicMillis() - startMillis);
             }
-            if (hasFoundOutage()) {
-                if (targets.stream().anyMatch(target -> silentTargets.contains(target) != silent.contains(target))) {
-                    startSurvey();
-                }
-            } else if (!silentTargets.isEmpty()) {
-                confirmSilence();
-            }
+            handleRound(targets, silentTargets);
         });
     }
 
-    /** A few floodfills are always down or slow, so a survey starts only if half of a small sample is silent too. */
-    private void confirmSilence() {
-        List<Contact> targets = selectFloodfills(CONFIRMATION_PING_COUNT);
-        sendPings(targets, silentTargets -> {
-            if (2 * silentTargets.size() >= targets.size()) {
-                startSurvey();
-            }
-        });
+    private List<Contact> pollTargets() {
+        if (pingQueue.isEmpty()) {
+            responders.removeIf(this::hasLeft);
+            silent.removeIf(this::hasLeft);
+            // During an outage only the known floodfills have an expected result.
+            List<Contact> known =
+                    Stream.concat(responders.stream(), silent.stream()).toList();
+            pingQueue.addAll(
+                    hasFoundOutage()
+                            ? RandomSelection.selectElements(environment.random(), known, known.size())
+                            : selectFloodfills());
+        }
+        return Stream.generate(pingQueue::remove)
+                .limit(Math.min(PINGS_PER_ROUND, pingQueue.size()))
+                .toList();
+    }
+
+    private void handleRound(List<Contact> targets, Set<Contact> silentTargets) {
+        long changeCount = targets.stream()
+                .filter(target -> silentTargets.contains(target) != silent.contains(target))
+                .count();
+        boolean wasOutage = hasFoundOutage();
+        // In a large table single results would never be renewed, and would add up to an outage.
+        if (isTableSmall()) {
+            recordResults(targets, silentTargets);
+        }
+        if ((changeCount > 0 && changeCount + previousChangeCount >= MIN_CHANGE_COUNT)
+                || (hasFoundOutage() && !wasOutage)) {
+            startSurvey();
+        }
+        previousChangeCount = changeCount;
     }
 
     private void startSurvey() {
-        if (surveying || !recentSurveys.addWithinCapacity(1, MAX_SURVEY_BURST, pingCount)) {
+        if (surveying || !recentSurveys.addWithinCapacity(1, MAX_SURVEY_BURST, roundCount)) {
             return;
         }
         surveying = true;
-        List<Contact> targets = selectFloodfills(Request.MAX_TARGETS);
+        List<Contact> targets = selectFloodfills();
         sendPings(targets, silentTargets -> {
             surveying = false;
-            surveyed = targets;
-            silent = 4 * silentTargets.size() > targets.size() ? silentTargets : Set.of();
+            responders.clear();
+            silent.clear();
+            pingQueue.clear();
+            recordResults(targets, silentTargets);
             if (hasFoundOutage()) {
                 outageListener.run();
             }
         });
+    }
+
+    private void recordResults(List<Contact> targets, Set<Contact> silentTargets) {
+        for (Contact target : targets) {
+            boolean isSilent = silentTargets.contains(target);
+            (isSilent ? responders : silent).remove(target);
+            (isSilent ? silent : responders).add(target);
+        }
     }
 
     /** Passes those of {@code floodfills} that do not answer to {@code callback}. */
@@ -183,15 +214,24 @@ final class FloodfillSurvey {
         });
     }
 
-    private List<Contact> selectFloodfills(int maxCount) {
+    private List<Contact> selectFloodfills() {
         return RandomSelection.selectElements(
                         environment.random(),
                         membership.getTable().getFloodfills(),
-                        maxCount,
+                        Request.MAX_TARGETS,
                         floodfill -> isPeer(floodfill.contact()))
                 .stream()
                 .map(Floodfill::contact)
                 .toList();
+    }
+
+    private boolean isTableSmall() {
+        return membership.getTable().size() <= MAX_SMALL_TABLE_SIZE;
+    }
+
+    private boolean hasLeft(Contact floodfill) {
+        return !membership.getTable().hasEndpoint(floodfill.endpoint())
+                || !membership.getTable().contains(floodfill.routerKey());
     }
 
     private boolean isPeer(Contact floodfill) {
@@ -205,6 +245,6 @@ final class FloodfillSurvey {
     }
 
     private long getIntervalMillis() {
-        return membership.getTable().size() <= MAX_SMALL_TABLE_SIZE ? SMALL_TABLE_INTERVAL_MILLIS : INTERVAL_MILLIS;
+        return isTableSmall() ? SMALL_TABLE_INTERVAL_MILLIS : INTERVAL_MILLIS;
     }
 }

@@ -163,6 +163,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         context.firstHops().recordFailure(path.firstHop(), FirstHop.Failure.FAILED_PROBE);
     }
 
+    @Override
+    public void handleCellLoss() {
+        context.firstHops().recordFailure(path.firstHop(), FirstHop.Failure.CELL_LOSS);
+    }
+
     TunnelPath getPath() {
         return path;
     }

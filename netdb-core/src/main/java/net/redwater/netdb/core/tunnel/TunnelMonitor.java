@@ -50,8 +50,11 @@ final class TunnelMonitor {
         /** The health has changed from {@code previousHealth} to {@code SUSPECT} or {@code FAILED}. */
         void handleDegradation(TunnelHealth previousHealth);
 
-        /** A probe is overdue, for the first time since the last answer, or several cells were lost. */
+        /** A probe is overdue, for the first time since the last answer. */
         void handleMissedProbe();
+
+        /** Several cells were lost, so the tunnel is about to fail. */
+        void handleCellLoss();
     }
 
     TunnelMonitor(Environment environment, long buildMillis, TimeoutBackoff backoff, Listener listener) {
@@ -132,7 +135,7 @@ final class TunnelMonitor {
         lossy = true;
         if (health != TunnelHealth.FAILED) {
             timer.cancel();
-            listener.handleMissedProbe();
+            listener.handleCellLoss();
             degradeHealth(TunnelHealth.FAILED);
         }
     }

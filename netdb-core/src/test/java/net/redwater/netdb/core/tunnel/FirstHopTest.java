@@ -3,6 +3,7 @@ package net.redwater.netdb.core.tunnel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -77,6 +78,23 @@ class FirstHopTest {
                 || datagram.bytes().length < 100);
 
         assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(8_000);
+    }
+
+    @Test
+    void firstHopsThatDiscardSomeCellsAreBypassed() {
+        fixture.handler = request -> request.reply(new byte[1], new byte[4_000]);
+        fixture.network.setFilter(datagram -> !initialEndpoints.contains(datagram.destination())
+                || datagram.source().equals(fixture.origin.contact.endpoint())
+                || datagram.getType() != DatagramType.CELL
+                || Arrays.hashCode(datagram.bytes()) % 3 != 0);
+
+        for (int index = 0; index < 40; index++) {
+            pool.getTunnels().stream().limit(1).forEach(tunnel -> tunnel.send(fixture.createRequest(), response -> {}));
+            fixture.scheduler.advanceTime(500);
+        }
+
+        assertThat(initialKeys)
+                .doesNotContain(pool.getTunnels().get(0).getRelayKeys().get(0));
     }
 
     @Test

@@ -64,8 +64,8 @@ class FloodfillFallbackTest {
         assertThat(pool.getTunnels()).flatMap(Tunnel::getRelayKeys).anyMatch(fixture.table::contains);
         List<Datagram> pings = fixture.getOriginDatagrams(DatagramType.QUERY);
         assertThat(pings).hasSizeGreaterThan(5);
-        for (int index = 1; index < pings.size(); index++) {
-            assertThat(pings.get(index).sentAtMillis() - pings.get(index - 1).sentAtMillis())
+        for (int index = 2; index < pings.size(); index++) {
+            assertThat(pings.get(index).sentAtMillis() - pings.get(index - 2).sentAtMillis())
                     .isEqualTo(1_000);
         }
         assertThat(fixture.connectivityCheckCount).isZero();
@@ -129,12 +129,26 @@ class FloodfillFallbackTest {
     }
 
     @Test
+    void fallbackAvoidsTheOneSilentFloodfillOfFour() {
+        fixture.setFloodfills(floodfills.subList(0, 4));
+        fixture.scheduler.advanceTime(15_000);
+        floodfills.get(0).host.crashProcess();
+        fixture.scheduler.advanceTime(4_000);
+        plainRelays.forEach(relay -> relay.host.crashProcess());
+
+        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(4_000);
+        assertThat(fixture.getDatagrams(DatagramType.BUILD_REQUEST))
+                .noneMatch(datagram ->
+                        datagram.destination().equals(floodfills.get(0).contact.endpoint()));
+    }
+
+    @Test
     void fewSilentFloodfillsCauseNoSurvey() {
         floodfills.get(0).host.crashProcess();
 
         fixture.scheduler.advanceTime(160_000);
 
-        assertThat(fixture.countOriginMessages(DatagramType.QUERY)).isBetween(165L, 210L);
+        assertThat(fixture.countOriginMessages(DatagramType.QUERY)).isBetween(320L, 326L);
     }
 
     @Test
@@ -142,8 +156,8 @@ class FloodfillFallbackTest {
         for (int outageIndex = 0; outageIndex < 5; outageIndex++) {
             int checkCount = fixture.connectivityCheckCount;
             fixture.network.setLossProbability(1);
-            // One interval and the timeouts of a ping, its confirmation and a survey.
-            fixture.scheduler.advanceTime(4_000);
+            // One interval and the timeouts of a round and of a survey.
+            fixture.scheduler.advanceTime(3_000);
             assertThat(fixture.connectivityCheckCount).isGreaterThan(checkCount);
             fixture.network.setLossProbability(0);
             fixture.scheduler.advanceTime(3_000);
@@ -158,8 +172,8 @@ class FloodfillFallbackTest {
         fixture.scheduler.advanceTime(160_000);
 
         assertThat(fixture.countOriginMessages(DatagramType.QUERY))
-                .as("160 single pings and up to 38 surveys")
-                .isBetween(200L, 165 + 38L * floodfills.size());
+                .as("160 rounds of 2 pings and up to 38 surveys")
+                .isBetween(400L, 326 + 38L * floodfills.size());
     }
 
     @Test
