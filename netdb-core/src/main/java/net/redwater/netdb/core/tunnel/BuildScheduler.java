@@ -88,9 +88,12 @@ final class BuildScheduler {
         List<TunnelPath> paths = new ArrayList<>(workingPaths);
         Set<Contact> suspectRelays = new HashSet<>();
         for (TunnelBuild build : builds) {
-            if (build.getPath().fallback() && build.isLate()) {
+            if (!build.getPath().fallback() || context.fallback().hasSilentRelay(build.getPath())) {
+                continue;
+            }
+            if (build.isLate()) {
                 suspectRelays.addAll(build.getPath().relays());
-            } else if (build.getPath().fallback()) {
+            } else {
                 paths.add(build.getPath());
             }
         }

@@ -90,6 +90,10 @@ final class FloodfillFallback {
                 .orElse(null);
     }
 
+    boolean hasSilentRelay(TunnelPath path) {
+        return path.relays().stream().anyMatch(survey::isSilent);
+    }
+
     private List<FirstHop> selectHops(List<Contact> responders) {
         List<FirstHop> plainHops = firstHops.getReachableHops().stream()
                 .filter(hop -> selector.isPlainRelay(hop.getContact()))

@@ -45,6 +45,9 @@ final class FloodfillSurvey {
     /** A few floodfills are always down or slow, so a survey takes this many unexpected results in two rounds. */
     private static final int MIN_CHANGE_COUNT = 2;
 
+    /** After this many rounds without a survey, one unexpected result is enough. */
+    private static final int QUIET_ROUND_COUNT = 60;
+
     /** Overloaded floodfills are silent too, so surveys have a budget. A partition takes two. */
     private static final int MAX_SURVEY_BURST = 6;
 
@@ -67,6 +70,7 @@ final class FloodfillSurvey {
     private final Deque<Contact> pingQueue = new ArrayDeque<>();
 
     private long roundCount;
+    private long lastSurveyRound = -QUIET_ROUND_COUNT;
     private long previousChangeCount;
     private boolean pingScheduled;
     private boolean surveying;
@@ -98,6 +102,10 @@ final class FloodfillSurvey {
 
     boolean isSurveying() {
         return surveying;
+    }
+
+    boolean isSilent(Contact floodfill) {
+        return silent.contains(floodfill);
     }
 
     List<Contact> getResponders() {
@@ -164,8 +172,9 @@ final class FloodfillSurvey {
         if (isTableSmall()) {
             recordResults(targets, silentTargets);
         }
-        if ((changeCount > 0 && changeCount + previousChangeCount >= MIN_CHANGE_COUNT)
-                || (hasFoundOutage() && !wasOutage)) {
+        boolean significant = changeCount + previousChangeCount >= MIN_CHANGE_COUNT
+                || roundCount - lastSurveyRound >= QUIET_ROUND_COUNT;
+        if ((changeCount > 0 && significant) || (hasFoundOutage() && !wasOutage)) {
             startSurvey();
         }
         previousChangeCount = changeCount;
@@ -176,6 +185,7 @@ final class FloodfillSurvey {
             return;
         }
         surveying = true;
+        lastSurveyRound = roundCount;
         List<Contact> targets = selectFloodfills();
         sendPings(targets, silentTargets -> {
             surveying = false;

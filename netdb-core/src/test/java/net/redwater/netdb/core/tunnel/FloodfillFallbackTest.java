@@ -143,12 +143,13 @@ class FloodfillFallbackTest {
     }
 
     @Test
-    void fewSilentFloodfillsCauseNoSurvey() {
+    void crashedFloodfillCausesOneSurvey() {
         floodfills.get(0).host.crashProcess();
 
         fixture.scheduler.advanceTime(160_000);
 
-        assertThat(fixture.countOriginMessages(DatagramType.QUERY)).isBetween(320L, 326L);
+        assertThat(fixture.countOriginMessages(DatagramType.QUERY))
+                .isBetween(320L + floodfills.size(), 326L + floodfills.size());
     }
 
     @Test
