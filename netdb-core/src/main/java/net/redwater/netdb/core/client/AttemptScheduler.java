@@ -8,6 +8,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when, and through which tunnel, an operation sends each attempt: first, hedged, or as a retry. */
@@ -102,6 +103,11 @@ final class AttemptScheduler {
         return responseCount;
     }
 
+    /** Returns whether an overload explains why no replica has been heard, so that asking more of them would not help. */
+    boolean isBlockedByOverload() {
+        return overloadSeen && responseCount == 0;
+    }
+
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
         if (overloadSeen) {
@@ -155,6 +161,7 @@ final class AttemptScheduler {
         }
         scheduleAttempt(attempt.hedgeRoundTripMillis()
                 + operation.getHedgeDelayMillis(attempt)
+                + context.environment().scheduler().estimateQueueingMillis(TunnelLimits.RELAY_COUNT)
                 + attempt.index() * POLL_INTERVAL_MILLIS);
         sent.request = tunnel.send(request, response -> {
             sent.answered = true;

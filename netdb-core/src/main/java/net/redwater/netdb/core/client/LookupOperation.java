@@ -31,7 +31,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private static final int FIRST_WITNESS_COUNT = 3;
     private static final long MIN_HEDGE_DELAY_MILLIS = 350;
     private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 800;
-    private static final long RESULT_TIMEOUT_MILLIS = 9800;
+    private static final long RESULT_TIMEOUT_MILLIS = 9700;
 
     private final ClientContext context;
     private final LookupTarget target;
@@ -89,7 +89,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (proxyRequest != null) {
             return proxyRequest;
         }
-        return attempt.index() == 0 ? createFirstRequest(attempt, groups) : createRetryRequest(attempt, groups);
+        return attempt.index() == 0 || scheduler.isBlockedByOverload()
+                ? createFirstRequest(attempt, groups)
+                : createRetryRequest(attempt, groups);
     }
 
     @Override

@@ -6,6 +6,9 @@ public interface Scheduler {
     /** Well below every protocol timeout. */
     long MAX_LAG_MILLIS = 50;
 
+    /** A longer lag is a pause, and predicts no queueing. */
+    long MAX_QUEUEING_LAG_MILLIS = 200;
+
     /** Runs {@code task} once after {@code delayMillis}, and never before this call returns. */
     Cancellable schedule(long delayMillis, Runnable task);
 
@@ -20,5 +23,10 @@ public interface Scheduler {
      */
     default boolean isOverloaded() {
         return getLagMillis() > MAX_LAG_MILLIS;
+    }
+
+    /** Returns the queueing delay to expect in a round trip over {@code linkCount} links, if peers lag as this thread does. */
+    default long estimateQueueingMillis(int linkCount) {
+        return 2L * linkCount * Math.min(getLagMillis(), MAX_QUEUEING_LAG_MILLIS);
     }
 }

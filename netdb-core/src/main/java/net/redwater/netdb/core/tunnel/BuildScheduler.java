@@ -29,6 +29,11 @@ final class BuildScheduler {
     private static final int STARVED_BUDGET_BUILD_COUNT = 2 * BUDGET_BUILD_COUNT;
     private static final double BUDGET_BUILDS_PER_MILLI = 1.0 / 10_000;
 
+    /** A thread that is behind spends its time on lookups, and there is no budget until it has caught up for a while. */
+    private static final long MAX_OPTIONAL_BUILD_LAG_MILLIS = 20;
+
+    private static final long LAG_RETENTION_MILLIS = 2_000;
+
     private final OriginContext context;
     private final TunnelBuild.Listener listener;
     private final List<TunnelBuild> builds = new ArrayList<>();
@@ -36,6 +41,7 @@ final class BuildScheduler {
     private int consecutiveLateCount;
     private int consecutiveRefusalCount;
     private long lastStartMillis;
+    private long lastLagMillis = FirstHop.NEVER;
     private long lastFallbackMillis = FirstHop.NEVER;
 
     BuildScheduler(OriginContext context, TunnelBuild.Listener listener) {
@@ -46,6 +52,12 @@ final class BuildScheduler {
 
     /** Returns whether the pool may start builds that it could do without. A {@code starved} pool has a reserve. */
     boolean hasBudget(boolean starved) {
+        if (context.environment().scheduler().getLagMillis() > MAX_OPTIONAL_BUILD_LAG_MILLIS) {
+            lastLagMillis = context.getNowMillis();
+        }
+        if (context.getNowMillis() - lastLagMillis < LAG_RETENTION_MILLIS) {
+            return false;
+        }
         return recentBuilds.getLevel(context.getNowMillis()) + 1
                 <= (starved ? STARVED_BUDGET_BUILD_COUNT : BUDGET_BUILD_COUNT);
     }

@@ -255,6 +255,10 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     }
 
     private boolean needsBuildsUrgently(int targetCount) {
+        if (context.environment().scheduler().isOverloaded()) {
+            // Publishes can wait, and suspect tunnels are probably just slow.
+            return kind == PoolKind.CLIENT && ranking.getTunnels().isEmpty();
+        }
         List<TunnelPath> workingPaths = getWorkingPaths();
         return 2 * workingPaths.size() < targetCount || workingPaths.stream().anyMatch(TunnelPath::fallback);
     }

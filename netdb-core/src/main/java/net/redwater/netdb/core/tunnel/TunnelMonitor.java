@@ -191,7 +191,10 @@ final class TunnelMonitor {
     }
 
     private long getAnswerTimeoutMillis() {
-        return getRoundTripBoundMillis() + TunnelLimits.RECEIPT_DELAY_MILLIS + ANSWER_MARGIN_MILLIS;
+        return getRoundTripBoundMillis()
+                + environment.scheduler().estimateQueueingMillis(TunnelLimits.RELAY_COUNT)
+                + TunnelLimits.RECEIPT_DELAY_MILLIS
+                + ANSWER_MARGIN_MILLIS;
     }
 
     /** A late echo raises both the deviation and the backoff, so only the greater of them counts. */

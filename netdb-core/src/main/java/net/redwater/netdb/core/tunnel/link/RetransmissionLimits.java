@@ -7,11 +7,12 @@ import net.redwater.netdb.core.runtime.Metrics;
 /** What the retransmission queues of all of a router's links share. */
 final class RetransmissionLimits {
     private static final int MAX_BUFFERED_DATAGRAMS = 4096;
-    private static final double MAX_MARGIN_MILLIS = 100;
+    private static final double MAX_MARGIN_MILLIS = 400;
     private static final double MARGIN_INCREMENT_MILLIS = 4;
+    private static final double MARGIN_GROWTH_FACTOR = 1.5;
 
-    /** The margin settles where 1% of the cells are retransmitted needlessly. */
-    private static final double MARGIN_DECREMENT_MILLIS = MARGIN_INCREMENT_MILLIS / 100;
+    /** The margin stays small unless about 5% of the cells are retransmitted needlessly. */
+    private static final double MARGIN_DECAY_FACTOR = 0.98;
 
     private final RetransmissionBudget budget = new RetransmissionBudget();
     private final Counter retransmissionCounter;
@@ -54,7 +55,7 @@ final class RetransmissionLimits {
     /** {@code spurious} is whether the cell was retransmitted although an earlier copy had arrived. */
     void recordAcknowledgment(boolean spurious) {
         marginMillis = spurious
-                ? Math.min(MAX_MARGIN_MILLIS, marginMillis + MARGIN_INCREMENT_MILLIS)
-                : Math.max(0, marginMillis - MARGIN_DECREMENT_MILLIS);
+                ? Math.min(MAX_MARGIN_MILLIS, marginMillis * MARGIN_GROWTH_FACTOR + MARGIN_INCREMENT_MILLIS)
+                : marginMillis * MARGIN_DECAY_FACTOR;
     }
 }

@@ -116,6 +116,7 @@ final class RetransmissionQueue {
     private long getDeadlineMillis(Entry entry) {
         long timeoutMillis = roundTrip.getUpperBoundMillis()
                 + limits.getMarginMillis()
+                + environment.scheduler().estimateQueueingMillis(1)
                 + AcknowledgmentDelay.getPeerMillis(roundTrip.getMeanMillis());
         return entry.lastSentMillis + timeoutMillis * entry.transmissionCount;
     }
