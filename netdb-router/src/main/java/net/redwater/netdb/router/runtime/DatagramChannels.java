@@ -22,8 +22,8 @@ final class DatagramChannels {
     /** Above the protocol's limit, so that a datagram which the kernel truncated is recognized as oversized. */
     private static final int RECEIVE_SLOT_BYTES = 1280;
 
-    private static final int RECEIVE_BATCH_SIZE = Integer.getInteger("netdb.variant.batchSize", 16);
-    private static final int MAX_DATAGRAMS_PER_READ = 256;
+    private static final int RECEIVE_BATCH_SIZE = 16;
+    private static final int MAX_BATCHES_PER_READ = 16;
 
     /** Absorbs a garbage collection pause. It is only a limit, which Linux caps at {@code net.core.rmem_max}. */
     private static final int SOCKET_RECEIVE_BUFFER_BYTES = 4 << 20;
@@ -76,7 +76,7 @@ final class DatagramChannels {
      */
     private static final class BatchAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
         BatchAllocator() {
-            super(MAX_DATAGRAMS_PER_READ);
+            super(MAX_BATCHES_PER_READ * RECEIVE_BATCH_SIZE);
         }
 
         @Override

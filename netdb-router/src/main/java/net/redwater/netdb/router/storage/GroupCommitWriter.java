@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +20,6 @@ import org.slf4j.LoggerFactory;
 final class GroupCommitWriter {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCommitWriter.class);
     private static final Duration ERROR_LOG_INTERVAL = Duration.ofMinutes(1);
-
-    /** A commit costs as much CPU time as dozens of writes, and a fast disk would otherwise commit nearly each by itself. */
-    private static final Duration MIN_COMMIT_INTERVAL =
-            Duration.ofMillis(Long.getLong("netdb.variant.commitMillis", 0));
 
     private final Path file;
     private final Connection connection;
@@ -95,10 +90,8 @@ final class GroupCommitWriter {
 
     private void commitUntilClosed() {
         for (List<Write> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-            long nextCommitNanos = System.nanoTime() + MIN_COMMIT_INTERVAL.toNanos();
             boolean durable = tryCommit(batch);
             batch.forEach(write -> write.completionHandler().accept(durable));
-            LockSupport.parkNanos(nextCommitNanos - System.nanoTime());
         }
     }
 
