@@ -17,6 +17,9 @@ final class RosterPoll {
     /** A change of more than one entry in this many is too large to leave undecided or to take from a small sample. */
     private static final int LARGE_CHANGE_DIVISOR = 20;
 
+    /** Honest floodfills can tie on a member that returns just as it is removed, so even a small roster allows this many. */
+    private static final int MAX_TIED_ENTRY_COUNT = 3;
+
     private static final int MAX_CONCURRENT_DOWNLOADS = 4;
     private static final int MIN_UNANIMOUS_VOTER_COUNT = 4;
 
@@ -175,12 +178,14 @@ final class RosterPoll {
     /** Downloads unknown rosters until the remaining ones cannot change much. */
     private void advanceDownloads(int maxDownloadCount) {
         VoteTally.Outcome outcome = tally.countVotes();
+        boolean exhausted = unknownBallots.isEmpty() && downloads.isEmpty();
         if (outcome != null
                 && isLarge(
-                        outcome.undecidedCount(), outcome.accepted().changes().size())) {
+                        outcome.undecidedCount(), outcome.accepted().changes().size())
+                && (!exhausted || outcome.undecidedCount() > MAX_TIED_ENTRY_COUNT)) {
             outcome = null;
         }
-        if ((outcome != null && outcome.conclusive()) || (unknownBallots.isEmpty() && downloads.isEmpty())) {
+        if ((outcome != null && outcome.conclusive()) || exhausted) {
             finishPoll(outcome);
             return;
         }

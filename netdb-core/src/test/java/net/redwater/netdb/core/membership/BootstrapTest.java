@@ -128,6 +128,20 @@ class BootstrapTest {
     }
 
     @Test
+    void newRouterJoinsWhileTheFloodfillsTieOnOneRemoval() {
+        MembershipCluster cluster = MembershipCluster.start(5, 0);
+        List<Floodfill> reduced = new ArrayList<>(cluster.getRouter(0).getFloodfills());
+        reduced.remove(cluster.getRouter(0).findEntry(cluster.getRouter(2)));
+        cluster.getRouter(2).crash();
+        LyingVoter.install(cluster, cluster.getRouter(0), reduced);
+        LyingVoter.install(cluster, cluster.getRouter(3), reduced);
+
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.waitUntil(joiner.getMembership()::isReady, 3000);
+    }
+
+    @Test
     void networkCarriesOnWithAllSeedsGone() {
         MembershipCluster cluster = MembershipCluster.start(3, 1);
         MembershipRouter plainRouter = cluster.getRouter(3);
