@@ -23,6 +23,7 @@ each decision; [docs](../docs) has the current ones.
 - [Agreeing on the floodfill table](membership-agreement.md)
 - [Detecting isolation](isolation-detection.md)
 - [Lookups during an even split](even-splits.md)
+- [A lookup depends only on its key's replicas](interruptions.md)
 - [Spreading tunnels over all relays from the first second](relay-sampling.md)
 - [Testing reachability with one socket and no reflection](reachability-test.md)
 

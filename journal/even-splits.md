@@ -16,6 +16,5 @@ The alternative was to narrow the promise to exclude even splits. We rejected it
 The cost: a minority of a fifth passes the sampled poll now and then, and stays ready longer. It is still isolated, so it
 confirms nothing and its floodfills refuse stores.
 
-Not changed: when a sampled census flips between isolated and connected, each flip restarts a catch-up, during which the
-floodfill answers `NOT_READY`. Answering provisionally instead would also apply after a real partition, when the floodfill
-is known to be stale. We preferred a late answer to a stale one.
+At first we left one cause alone: each flip of a sampled census restarted a catch-up, during which the floodfill refused.
+We preferred a late answer to a stale one, but the answers came too late. [Interruptions](interruptions.md) has the redesign.

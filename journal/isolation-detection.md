@@ -15,7 +15,8 @@ Measured: no false alarm among 2,500 floodfills in 540 s with 0.5% loss and a cr
 In an even split of 400 floodfills and 500 plain routers, about 1,000 isolations ended each minute, because a census of 32 finds
 more than half reachable 43% of the time. So removals depend on the count of all silent members instead, and nobody was removed
 in those 180 s. Reports are gossiped for as long as a member is silent, not just at first; otherwise a floodfill that restarts during
-the split would rediscover one member a second and count too few. The flapping remains.
+the split would rediscover one member a second and count too few. The flapping remains, but
+[no longer stops lookups](interruptions.md).
 
 ## Recovery traffic sustained an overload
 

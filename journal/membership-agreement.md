@@ -39,8 +39,30 @@ median and 1.6 s at worst. Without churn a plain router has 45 B/s. Floodfills a
 floodfill, and up to 6.5 KB/s after the crash.
 
 Of 1,080,000 sampled (writer, reader, key) triples, 28 had no write table whose live closest members were all in the reader's
-group; 23 were in the minute of the mass removal. The likely cause, not confirmed, is a reader that still lists a dead floodfill when
-a new one of the same group activates. That case is safe: both sides have 5 of the reader's 7 live members, so they share 3.
+group; 23 were in the minute of the mass removal. Three later runs with 1,000 plain routers had 24, 23 and 31 such triples in
+1,080,000 each. In all 78 the reader's group still listed a dead floodfill, and the quorums were sure to share 3 live members. The
+criterion was too strict, not R8 too weak: a dead member takes a place from the writer's live members, but also leaves the
+reader only 7 from which to take 5 answers.
+
+## Liars that win a poll
+
+If 5% of the floodfills collude, they are the majority of 0.12% of the polls of 5. A few false entries next to a key displace its
+replicas, so about 70 of 60,000 routers could have been denied chosen keys at any time. A change that lacks the support of
+all voters now needs more evidence. Traffic is from those three runs, in the fourth to sixth minute.
+
+| A contested change needs | Polls in which liars place an entry (calculated) | B/s of a plain router |
+|---|---|---|
+| Nothing | 1,200 in a million | 149 to 161 |
+| A poll of 15 | about 6 in a million | 249 to 269 |
+| A second poll of 5 (chosen) | about 4 in a million | 203 to 228 |
+
+Polls without a change cost the same as before. A majority of liars can still withhold changes, for one poll interval.
+
+## A tie is no failure
+
+A member that returns in the slot of its removal can split the floodfills evenly. In a table of under 20, that one entry exceeded
+the 5% that may stay undecided, so every poll failed until they agreed. Two random scenarios with forced 400 ms links found it. Up to 3
+entries may now stay tied once every voter's roster is known.
 
 ## A hole that a test exposed
 
