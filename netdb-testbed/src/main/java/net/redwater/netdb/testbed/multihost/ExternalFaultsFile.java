@@ -25,12 +25,12 @@ final class ExternalFaultsFile {
 
     private ExternalFaultsFile() {}
 
-    /** Returns a fault for each router on the hosts of each {@code [[fault]]} table. */
-    static List<Fault> read(Path file, Plan plan, RunIdentity run) throws IOException {
+    /** Returns one list per {@code [[fault]]} table, with a fault for each router on its hosts. */
+    static List<List<Fault>> read(Path file, Plan plan, RunIdentity run) throws IOException {
         return TomlFile.read(
                 file,
                 root -> root.getSections("fault").stream()
-                        .flatMap(section -> parseFaults(section, plan, run))
+                        .map(section -> parseFaults(section, plan, run).toList())
                         .toList());
     }
 

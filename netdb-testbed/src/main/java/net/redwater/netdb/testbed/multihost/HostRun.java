@@ -107,7 +107,7 @@ public final class HostRun {
         }
         Plan plan = Plan.createWithoutEndpoints(scenario, sybilNonces);
         if (faultsFile != null) {
-            ExternalFaultsFile.read(faultsFile, plan, identity).forEach(plan::declareExternalFault);
+            ExternalFaultsFile.read(faultsFile, plan, identity).forEach(plan::declareExternalEvent);
         }
         return HistoryChecker.check(
                 plan,

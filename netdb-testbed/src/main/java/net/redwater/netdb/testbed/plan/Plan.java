@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.plan;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class Plan {
                 new KeySpaceLocator(identities, network, measuredStartMillis, sybilNonces));
         resolver.resolveEvents();
         allocateEndpoints(endpointAllocator);
-        partitions = resolver.getPartitions();
+        partitions = new ArrayList<>(resolver.getPartitions());
         retirements = resolver.getRetirements();
         agedSybils = getRouters().stream()
                 .filter(router -> router.origin() == PlannedRouter.Origin.AGED_SYBIL)
@@ -120,9 +121,19 @@ public final class Plan {
         return create(scenario, StandardCryptoSuite::new, routerIndex -> new Endpoint(0, routerIndex, 0), sybilNonces);
     }
 
-    /** Tells the checker of a fault that was applied from outside. Must be called before other threads use the plan. */
-    public void declareExternalFault(Fault fault) {
-        population.addFault(fault);
+    /**
+     * Tells the checker of one event that was applied from outside, given as the fault of each affected router. Must be
+     * called before other threads use the plan.
+     */
+    public void declareExternalEvent(List<Fault> faults) {
+        BitSet memberIndexes = new BitSet();
+        for (Fault fault : faults) {
+            population.addFault(fault);
+            memberIndexes.set(fault.routerIndex(), fault.kind() == Fault.Kind.PARTITION);
+        }
+        if (!memberIndexes.isEmpty()) {
+            partitions.add(new Group(faults.get(0).interval(), memberIndexes));
+        }
     }
 
     public Scenario getScenario() {
@@ -210,7 +221,7 @@ public final class Plan {
 
     /** Returns the routers that each partition event cuts off. */
     public List<Group> getPartitions() {
-        return partitions;
+        return List.copyOf(partitions);
     }
 
     public ServiceIdentity deriveServiceIdentity(int serviceIndex) {

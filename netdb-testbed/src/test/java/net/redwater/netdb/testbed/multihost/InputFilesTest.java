@@ -58,13 +58,27 @@ class InputFilesTest {
         Plan plan = Plan.createWithoutEndpoints(createScenario("").withSetupMillis(30_000), List.of());
         Path file = writeFile("[[fault]]\nkind='crash'\ndisk='empty'\nhosts=[7]\nfrom=1040.5\nuntil=1050");
 
-        List<Fault> faults = ExternalFaultsFile.read(file, plan, new RunIdentity(0, 1_000_000, 0, 200));
+        List<List<Fault>> faults = ExternalFaultsFile.read(file, plan, new RunIdentity(0, 1_000_000, 0, 200));
 
         Interval interval = new Interval(10_500, 20_000);
         assertThat(faults)
-                .containsExactly(
+                .containsExactly(List.of(
                         new Fault(7, Fault.Kind.CRASH, interval, DiskState.EMPTY, null),
-                        new Fault(207, Fault.Kind.CRASH, interval, DiskState.EMPTY, null));
+                        new Fault(207, Fault.Kind.CRASH, interval, DiskState.EMPTY, null)));
+    }
+
+    @Test
+    void externalPartitionSeparatesTheRoutersOfItsHostsAsOneGroup() throws IOException {
+        Plan plan = Plan.createWithoutEndpoints(createScenario("").withSetupMillis(30_000), List.of());
+        Path file = writeFile("[[fault]]\nkind='partition'\nhosts=[6, 7]\nfrom=1040\nuntil=1050");
+
+        ExternalFaultsFile.read(file, plan, new RunIdentity(0, 1_000_000, 0, 200))
+                .forEach(plan::declareExternalEvent);
+
+        assertThat(plan.getPartitions()).singleElement().satisfies(group -> {
+            assertThat(group.interval()).isEqualTo(new Interval(10_000, 20_000));
+            assertThat(group.memberIndexes().stream()).containsExactly(6, 7, 206, 207);
+        });
     }
 
     private Path writeFile(String text) throws IOException {
