@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.PartialReport;
 import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "merge-reports", description = "Merge the partial reports of all hosts. Exits 1 on any violation.")
@@ -24,6 +26,11 @@ final class ScenarioMergeReportsCommand implements Callable<Integer> {
             description = "The output of check-host on each host.")
     private List<Path> inputFiles;
 
+    @Option(
+            names = "--allow-missing-hosts",
+            description = "Write the report even if the parts do not cover every router.")
+    private boolean missingHostsAllowed;
+
     @Mixin
     private ReportOutput output;
 
@@ -36,6 +43,11 @@ final class ScenarioMergeReportsCommand implements Callable<Integer> {
         }
         output.printProgress("merged the partial reports of " + merged.hosts().size() + " hosts");
         Plan plan = Plan.createWithoutEndpoints(scenario, options.readSybilNonces(scenario));
+        long checkedCount = merged.getCount(CheckCount.ROUTERS);
+        if (checkedCount < plan.getRouters().size() && !missingHostsAllowed) {
+            throw new IllegalArgumentException("the parts cover " + checkedCount + " routers, expected "
+                    + plan.getRouters().size() + "; add the missing parts or --allow-missing-hosts");
+        }
         return output.writeReport(Report.create(plan, merged, "sockets", "real"));
     }
 }

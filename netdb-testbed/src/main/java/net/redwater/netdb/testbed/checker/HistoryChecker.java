@@ -57,6 +57,7 @@ public final class HistoryChecker {
         history.finish();
         SnapshotIndex snapshots = new SnapshotIndex(history);
         for (RouterRecorder recorder : history.getRecorders()) {
+            report.incrementCount(CheckCount.ROUTERS);
             int routerIndex = recorder.getRouterIndex();
             IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex, history.isImported());
             recorder.forEachLookup(lookup -> checkLookup(lookup, integrity));

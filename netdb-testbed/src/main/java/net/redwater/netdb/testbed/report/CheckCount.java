@@ -2,6 +2,8 @@ package net.redwater.netdb.testbed.report;
 
 /** How much evidence the checker saw, warmup included. Zero violations mean little if these are zero too. */
 public enum CheckCount {
+    /** Routers whose history was checked. */
+    ROUTERS,
     /** Lookups of live keys inside promise 1's precondition. */
     PROMISE_1_LOOKUPS,
     /** Records that clients accepted. */
