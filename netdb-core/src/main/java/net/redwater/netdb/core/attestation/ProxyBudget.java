@@ -14,7 +14,7 @@ final class ProxyBudget {
     static final int SMALL_BATCH_INTERVAL_MILLIS = 200;
     static final int SMALL_BATCH_BURST_COUNT = 10;
 
-    private static final double PACED_BANDWIDTH_FRACTION = 0.9;
+    private static final double PACED_BANDWIDTH_FRACTION = 0.75;
     private static final int ADMISSION_BURST_MILLIS = 400;
     private static final int PACING_BURST_MILLIS = 30;
     private static final int MAX_PENDING_QUERY_COUNT = 8192;

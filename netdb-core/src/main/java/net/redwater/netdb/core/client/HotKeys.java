@@ -7,6 +7,7 @@ import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.Tunnel;
@@ -25,28 +26,39 @@ final class HotKeys {
     /** A last relay can fake an overload, to recognize the identity's next lookup of the key by its route. */
     private static final long ASSUMED_RETENTION_MILLIS = 30_000;
 
+    /** As many as a client's pool has tunnels. */
+    private static final int MAX_ROUTE_COUNT = 4;
+
     /**
-     * How the identity's last proxied lookup succeeded. {@code proxies} and {@code record} are reused only through
-     * {@code tunnel}, so that they link no two tunnels.
+     * How the last proxied lookup through one tunnel succeeded. It is reused only through that tunnel, so that neither
+     * the choice of proxies nor the known version links two tunnels.
      *
      * @param proxyCount the referral's count when the proxies were drawn
-     * @param answerCount how many proxies' answers the lookup needed
      */
     record Route(
-            Tunnel tunnel,
             List<Contact> proxies,
             int proxyCount,
-            int answerCount,
             int windowMillis,
-            @Nullable SignedRecord record) {}
+            @Nullable SignedRecord record) {
+        static final Route NONE = new Route(List.of(), 0, 0, null);
+
+        Route withoutProxies() {
+            return new Route(List.of(), 0, windowMillis, record);
+        }
+
+        VersionStamp getKnownStamp() {
+            return record == null ? VersionStamp.NONE : record.getStamp();
+        }
+    }
 
     private static final class Entry {
+        /** By the relays of the tunnel, so that a closed tunnel is not retained. */
+        final Map<List<RecordKey>, Route> routes = new BoundedMap<>(MAX_ROUTE_COUNT);
+
         Referral referral = ASSUMED_REFERRAL;
         boolean stated;
         long expiryMillis;
-
-        @Nullable
-        Route route;
+        int answerCount = 1;
     }
 
     private final Environment environment;
@@ -67,10 +79,15 @@ final class HotKeys {
         return entry != null && entry.stated;
     }
 
-    @Nullable
-    Route findRoute(RecordKey key) {
+    Route getRoute(RecordKey key, Tunnel tunnel) {
         Entry entry = findEntry(key);
-        return entry == null ? null : entry.route;
+        return entry == null ? Route.NONE : entry.routes.getOrDefault(tunnel.getRelayKeys(), Route.NONE);
+    }
+
+    /** Returns how many proxies' answers the last lookup of {@code key} needed. */
+    int getAnswerCount(RecordKey key) {
+        Entry entry = findEntry(key);
+        return entry == null ? 1 : entry.answerCount;
     }
 
     /** Adds, renews or removes {@code key}. Only replicas can state a referral, so no proxy can keep a client. */
@@ -92,10 +109,18 @@ final class HotKeys {
     }
 
     /** Does nothing unless {@code key} is hot. */
-    void putRoute(RecordKey key, Route route) {
+    void putRoute(RecordKey key, Tunnel tunnel, Route route, int answerCount) {
         Entry entry = findEntry(key);
         if (entry != null) {
-            entry.route = route;
+            entry.routes.put(tunnel.getRelayKeys(), route);
+            entry.answerCount = answerCount;
+        }
+    }
+
+    /** Forgets the proxies of {@code route}, unless a concurrent lookup has replaced them. */
+    void removeProxies(RecordKey key, Tunnel tunnel, Route route) {
+        if (!route.proxies().isEmpty() && getRoute(key, tunnel).proxies().equals(route.proxies())) {
+            putRoute(key, tunnel, route.withoutProxies(), getAnswerCount(key));
         }
     }
 

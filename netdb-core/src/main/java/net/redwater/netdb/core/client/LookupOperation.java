@@ -123,9 +123,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     @Override
     public Optional<OperationResult> findOverloadResult() {
-        return !proxyAttempts.hasFreeAttempts() && states.areOverloaded(getGroups())
-                ? states.findBusyResult()
-                : Optional.empty();
+        if (proxyAttempts.hasFreeAttempts()) {
+            return Optional.empty();
+        }
+        return states.areOverloaded(getGroups()) ? states.findBusyResult() : proxyAttempts.findBusyResult();
     }
 
     @Override
@@ -137,6 +138,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 rolledBack
                         ? new OperationResult.Rejected(RejectionReason.ROLLED_BACK)
                         : states.findBusyResult()
+                                .or(proxyAttempts::findBusyResult)
                                 .or(() -> states.findRejectedResult(getGroups().senior()))
                                 .orElseGet(scheduler::describeTimeout));
     }

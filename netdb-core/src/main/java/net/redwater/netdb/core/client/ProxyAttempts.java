@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
@@ -15,7 +16,6 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
-import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -34,13 +34,20 @@ final class ProxyAttempts {
     /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
     private static final int SENIOR_ONLY_ANSWER_COUNT = 2;
 
+    /** A primary and both spares. Senior proxies are drawn at random, so that many are rarely all hostile. */
+    private static final int MIN_OVERLOADED_PROXY_COUNT = 3;
+
+    private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
+
     /** About the window that replicas with 128 KB/s impose. */
-    private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
+    private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 4;
+
+    private static final int MAX_ASSUMED_WINDOW_MILLIS = 1200;
 
     private static final long MIN_TRANSFER_MILLIS = 550;
 
-    /** {@code route} is the earlier one whose proxies and record the attempt reused, if any. */
-    private record SentQuery(ProxyQuery query, int proxyCount, HotKeys.@Nullable Route route) {}
+    /** {@code route} holds the proxies and the record that the attempt reused. */
+    private record SentQuery(ProxyQuery query, int proxyCount, HotKeys.Route route) {}
 
     private final ClientContext context;
     private final RecordKey key;
@@ -52,12 +59,14 @@ final class ProxyAttempts {
     private final Set<Contact> seniorOnlyProxies = new HashSet<>();
     private int windowMillis;
     private int consecutiveCount;
+    private int insufficientAnswerCount;
     private boolean enabled;
 
     /** Whether no floodfill was left to ask, as in a small network. */
     private boolean exhausted;
 
     private boolean distrusting;
+    private boolean overloaded;
     private @Nullable Attempt pendingAttempt;
 
     ProxyAttempts(ClientContext context, RecordKey key, RoutingKey routingKey, ReplicaStates states, ReadTally tally) {
@@ -74,6 +83,9 @@ final class ProxyAttempts {
     /** Returns the request to proxies, or null if {@code attempt} is to go to the replicas. */
     @Nullable
     Request createRequest(Attempt attempt, ReplicaGroups groups) {
+        if (pendingAttempt != null) {
+            discardRoute(pendingAttempt);
+        }
         enabled |= attempt.index() > 0 && context.hotKeys().getReferral(key).isHot();
         boolean due = enabled && consecutiveCount < MAX_CONSECUTIVE_COUNT;
         Request request = due ? createProxyRequest(attempt, groups) : null;
@@ -93,6 +105,11 @@ final class ProxyAttempts {
                 && !exhausted
                 && (queriesByAttemptIndex.size() < (hasStatedReferral() ? MAX_CONSECUTIVE_COUNT : 1)
                         || pendingAttempt != null);
+    }
+
+    /** Returns a BUSY result if all proxies of the latest response refused. */
+    Optional<OperationResult> findBusyResult() {
+        return overloaded ? Optional.of(new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS)) : Optional.empty();
     }
 
     /** Allows for the batch window, the pacing of replies, and the round trips of query, spare and attestation. */
@@ -139,8 +156,13 @@ final class ProxyAttempts {
         if (attempt.equals(pendingAttempt)) {
             pendingAttempt = null;
         }
-        selector.recordResponse(response);
-        SentQuery sent = Objects.requireNonNull(queriesByAttemptIndex.get(attempt.index()));
+        int busyCount = selector.recordResponse(response);
+        overloaded = busyCount >= MIN_OVERLOADED_PROXY_COUNT;
+        if (busyCount > 0) {
+            // The replicas have far less capacity than the proxies, so this attempt is no reason to turn to them.
+            consecutiveCount = Math.max(0, consecutiveCount - 1);
+        }
+        SentQuery sent = getSentQuery(attempt);
         List<Contact> honestProxies = new ArrayList<>();
         for (Response.Reply reply : response.replies()) {
             if (reply.attachment() == null) {
@@ -155,8 +177,11 @@ final class ProxyAttempts {
                 return;
             }
         }
-        if (seniorOnlyProxies.size() >= SENIOR_ONLY_ANSWER_COUNT || !seniorOnlyProxies.containsAll(honestProxies)) {
-            // Valid attestations do not suffice, so only the missing replicas or their silence can help (R6).
+        discardRoute(attempt);
+        insufficientAnswerCount += honestProxies.size();
+        if (!honestProxies.isEmpty() && insufficientAnswerCount > 1) {
+            // Several proxies' attestations do not suffice, so only the missing replicas or their silence can help
+            // (R6).
             consecutiveCount = MAX_CONSECUTIVE_COUNT;
         }
     }
@@ -174,24 +199,16 @@ final class ProxyAttempts {
     private @Nullable Request createProxyRequest(Attempt attempt, ReplicaGroups groups) {
         Referral referral = context.hotKeys().getReferral(key);
         int proxyCount = (referral.isHot() ? referral : HotKeys.ASSUMED_REFERRAL).proxyCount();
-        HotKeys.Route lastRoute =
-                queriesByAttemptIndex.isEmpty() ? context.hotKeys().findRoute(key) : null;
-        HotKeys.Route route = lastRoute != null
-                        && lastRoute.tunnel().equals(attempt.tunnel())
-                        && !ProxySelector.isOutgrown(lastRoute, proxyCount)
-                ? lastRoute
-                : null;
-        int answerCount = distrusting ? DISTRUSTING_ANSWER_COUNT : lastRoute == null ? 1 : lastRoute.answerCount();
-        // With a surplus proxy the nearer ones serve the lookup. For a key that may be cold, it would cost a whole
-        // batch.
-        int drawCount = answerCount + (hasStatedReferral() ? 1 : 0);
+        HotKeys.Route route = context.hotKeys().getRoute(key, attempt.tunnel());
+        if (ProxySelector.isOutgrown(route, proxyCount)) {
+            route = route.withoutProxies();
+        }
+        int answerCount = distrusting && route.proxies().isEmpty()
+                ? DISTRUSTING_ANSWER_COUNT
+                : context.hotKeys().getAnswerCount(key);
+        // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
         ProxySelector.Selection selection = selector.selectProxies(
-                attempt,
-                groups.getMembers(),
-                proxyCount,
-                route == null ? List.of() : route.proxies(),
-                answerCount,
-                drawCount);
+                attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, hasStatedReferral());
         int primaryCount = selection.primaries().size();
         if (primaryCount == 0) {
             return null;
@@ -200,15 +217,15 @@ final class ProxyAttempts {
         ProxyQuery query = new ProxyQuery(
                 routingKey,
                 context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES),
-                route == null || route.record() == null
-                        ? VersionStamp.NONE
-                        : route.record().getStamp(),
+                route.getKnownStamp(),
                 100 * replyCount / primaryCount);
         List<Request.Target> targets = selection.createTargets(query.encode());
         queriesByAttemptIndex.put(attempt.index(), new SentQuery(query, proxyCount, route));
-        windowMillis = route == null
-                ? Math.max(windowMillis, proxyCount * ASSUMED_WINDOW_MILLIS_PER_PROXY)
-                : route.windowMillis();
+        windowMillis = selection.primaries().equals(route.proxies())
+                ? route.windowMillis()
+                : Math.max(
+                        route.windowMillis(),
+                        Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY));
         return new Request(
                 targets,
                 List.of(new Request.CompletionRule((1 << targets.size()) - 1, replyCount)),
@@ -233,7 +250,7 @@ final class ProxyAttempts {
                 context.network().parameters().networkId(),
                 sent.query(),
                 groups.getMembers());
-        SignedRecord knownRecord = sent.route() == null ? null : sent.route().record();
+        SignedRecord knownRecord = sent.route().record();
         byte[] record = answer.record().length == 0 && knownRecord != null ? knownRecord.getBytes() : answer.record();
         if (!tally.recordAttestedAnswers(attempt, answers, record)) {
             // An honest proxy whose batch failed sends no attestations. Asking more proxies would add to the cause.
@@ -260,17 +277,22 @@ final class ProxyAttempts {
 
     /** Lets the identity's next lookup of the key start where this one succeeded. */
     private void saveRoute(Attempt attempt, SentQuery sent, List<Contact> proxies) {
+        int proxyCount = proxies.equals(sent.route().proxies()) ? sent.route().proxyCount() : sent.proxyCount();
         context.hotKeys()
                 .putRoute(
                         key,
-                        new HotKeys.Route(
-                                attempt.tunnel(),
-                                proxies,
-                                sent.route() == null
-                                        ? sent.proxyCount()
-                                        : sent.route().proxyCount(),
-                                seniorOnlyProxies.containsAll(proxies) ? SENIOR_ONLY_ANSWER_COUNT : 1,
-                                windowMillis,
-                                tally.getNewestRecord()));
+                        attempt.tunnel(),
+                        new HotKeys.Route(proxies, proxyCount, windowMillis, tally.getNewestRecord()),
+                        seniorOnlyProxies.containsAll(proxies) ? SENIOR_ONLY_ANSWER_COUNT : 1);
+    }
+
+    private void discardRoute(Attempt failedAttempt) {
+        context.hotKeys()
+                .removeProxies(
+                        key, failedAttempt.tunnel(), getSentQuery(failedAttempt).route());
+    }
+
+    private SentQuery getSentQuery(Attempt attempt) {
+        return Objects.requireNonNull(queriesByAttemptIndex.get(attempt.index()));
     }
 }

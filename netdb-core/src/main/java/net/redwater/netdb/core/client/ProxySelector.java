@@ -18,16 +18,19 @@ import net.redwater.netdb.core.routing.RoutingKey;
 /** Chooses the proxies of one lookup's attempts. */
 final class ProxySelector {
     /** The factor on the range of ranks to draw from, for each BUSY. More proxies lengthen everyone's batch window. */
-    private static final double WIDENING_PER_BUSY = 1.4;
+    private static final double WIDENING_PER_BUSY = 2;
 
     /** The last spare comes from this multiple of the range, in case the crowd has outgrown the range. */
     private static final int OVERFLOW_FACTOR = 4;
+
+    /** In a larger crowd a surplus proxy would take bandwidth that others need. */
+    private static final int MAX_SURPLUS_RANGE = 64;
 
     /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
     private static final double COUNT_TOLERANCE = 1.5;
 
     /** The proxies of one attempt. The last relay asks a spare if a primary refuses or does not accept in time. */
-    record Selection(List<Contact> primaries, List<Contact> spares) {
+    record Selection(List<Contact> primaries, List<Contact> spares, int range) {
         List<Request.Target> createTargets(byte[] payload) {
             return Stream.concat(primaries.stream(), spares.stream())
                     .map(proxy -> new Request.Target(proxy, payload, spares.contains(proxy)))
@@ -51,8 +54,8 @@ final class ProxySelector {
     }
 
     /**
-     * Returns {@code knownProxies} if at least {@code answerCount} of them are still usable, and otherwise draws
-     * {@code drawCount} primaries. There are fewer if too few floodfills are left to ask.
+     * Returns {@code knownProxies} if at least {@code answerCount} of them are still usable, and otherwise draws that
+     * many primaries, or as many as are left to ask. With a surplus one, a silent or distant proxy causes no delay.
      */
     Selection selectProxies(
             Attempt attempt,
@@ -60,9 +63,9 @@ final class ProxySelector {
             int proxyCount,
             List<Contact> knownProxies,
             int answerCount,
-            int drawCount) {
-        int range = (int)
-                Math.min(Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, askedProxies.size() + drawCount));
+            boolean allowsSurplus) {
+        int range = (int) Math.min(
+                Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, askedProxies.size() + answerCount + 1));
         List<Contact> ranking = ProxyRanking.findProxies(
                 context.membership().getTable(),
                 routingKey,
@@ -76,24 +79,27 @@ final class ProxySelector {
                 .filter(isEligible.and(tolerated::contains))
                 .toList());
         if (selected.size() < answerCount) {
+            int drawCount = answerCount + (allowsSurplus && widening == 1 && range <= MAX_SURPLUS_RANGE ? 1 : 0);
             selected.addAll(drawProxies(getPrefix(ranking, range), drawCount - selected.size(), isEligible));
         }
         askedProxies.addAll(selected);
         int primaryCount = selected.size();
         selected.addAll(drawProxies(getPrefix(ranking, range), 1, isEligible));
         selected.addAll(drawProxies(ranking, 1, isEligible));
-        return new Selection(selected.subList(0, primaryCount), selected.subList(primaryCount, selected.size()));
+        return new Selection(selected.subList(0, primaryCount), selected.subList(primaryCount, selected.size()), range);
     }
 
-    /** Excludes the spares that were asked from later attempts, and widens the range for each refusal. */
-    void recordResponse(Response response) {
-        widening *= Math.pow(WIDENING_PER_BUSY, response.refusals().size());
+    /** Excludes the spares that were asked from later attempts, widens the range for each BUSY, and returns their count. */
+    int recordResponse(Response response) {
+        int busyCount = response.refusals().size();
         for (Response.Reply reply : response.replies()) {
             askedProxies.add(reply.floodfill());
             if (reply.attachment() == null && DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.Busy) {
-                widening *= WIDENING_PER_BUSY;
+                busyCount++;
             }
         }
+        widening *= Math.pow(WIDENING_PER_BUSY, busyCount);
+        return busyCount;
     }
 
     private List<Contact> drawProxies(List<Contact> candidates, int count, Predicate<Contact> isEligible) {

@@ -15,10 +15,14 @@ final class KeyRateMonitor {
 
     private static final double MIN_RETAINED_FRACTION = 1.0 / 8;
 
+    /** A crowd that is moving to proxies is counted nowhere for a second or two, so an estimate falls only gradually. */
+    private static final double DECAY_PER_WINDOW = 0.75;
+
     private static final class Entry {
         final Map<Endpoint, Integer> countsByProxy = new HashMap<>();
         int previousCount;
         int currentCount;
+        double minRate;
     }
 
     private final int limitPerSecond;
@@ -52,7 +56,7 @@ final class KeyRateMonitor {
     private static double addLookups(Entry entry, int count, long nowMillis) {
         entry.currentCount += count;
         double elapsedFraction = (double) Math.floorMod(nowMillis, WINDOW_MILLIS) / WINDOW_MILLIS;
-        return entry.currentCount + entry.previousCount * (1 - elapsedFraction);
+        return Math.max(entry.minRate, entry.currentCount + entry.previousCount * (1 - elapsedFraction));
     }
 
     private Entry getEntry(RoutingKey routingKey, long nowMillis) {
@@ -70,6 +74,7 @@ final class KeyRateMonitor {
                 .removeIf(entry ->
                         currentIndex != windowIndex + 1 || entry.currentCount < limitPerSecond * MIN_RETAINED_FRACTION);
         for (Entry entry : entries.values()) {
+            entry.minRate = DECAY_PER_WINDOW * Math.max(entry.minRate, entry.currentCount);
             entry.previousCount = entry.currentCount;
             entry.currentCount = 0;
             entry.countsByProxy.clear();
