@@ -28,6 +28,9 @@ final class ProxyAttempts {
     /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
     private static final int MAX_CONSECUTIVE_COUNT = 3;
 
+    /** A lookup that has lost one attempt has no time to lose another to a lie. */
+    private static final int RETRY_ANSWER_COUNT = 2;
+
     /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
     private static final int DISTRUSTING_ANSWER_COUNT = 3;
 
@@ -40,7 +43,7 @@ final class ProxyAttempts {
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     /** About the window that replicas with 128 KB/s impose. */
-    private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 4;
+    private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
 
     private static final int MAX_ASSUMED_WINDOW_MILLIS = 1200;
 
@@ -203,12 +206,14 @@ final class ProxyAttempts {
         if (ProxySelector.isOutgrown(route, proxyCount)) {
             route = route.withoutProxies();
         }
-        int answerCount = distrusting && route.proxies().isEmpty()
-                ? DISTRUSTING_ANSWER_COUNT
-                : context.hotKeys().getAnswerCount(key);
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        ProxySelector.Selection selection = selector.selectProxies(
-                attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, hasStatedReferral());
+        boolean surplus = hasStatedReferral() && selector.allowsSurplus(proxyCount);
+        int answerCount = context.hotKeys().getAnswerCount(key);
+        if (route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0))) {
+            answerCount = distrusting ? DISTRUSTING_ANSWER_COUNT : RETRY_ANSWER_COUNT;
+        }
+        ProxySelector.Selection selection =
+                selector.selectProxies(attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, surplus);
         int primaryCount = selection.primaries().size();
         if (primaryCount == 0) {
             return null;

@@ -15,7 +15,7 @@ final class ReferralVote {
     private ReferralVote() {}
 
     /**
-     * Returns, for each field, the highest value that more replicas support than may be hostile. Sybils may own the closest
+     * Returns, for each field, the median. Sybils may own the closest
      * group, so the value is kept within the range of the seniors' values, and without a senior's answer there is none.
      */
     static Optional<Referral> findReferral(ReplicaGroups groups, ReplicaStates states) {
@@ -33,17 +33,21 @@ final class ReferralVote {
     private static int selectValue(
             List<Referral> all, List<Referral> senior, int faultCount, ToIntFunction<Referral> field) {
         int[] values = all.stream().mapToInt(field).sorted().toArray();
-        // Of less than a quorum the higher value is taken: the missing replicas may be shedding the key.
-        int supportedValue = values[Math.max(faultCount, values.length - 1 - faultCount)];
+        // Of less than a quorum the higher value is taken: the missing replicas may be overloaded.
+        int median = values[Math.max(faultCount, values.length / 2)];
         IntSummaryStatistics seniorRange = senior.stream().mapToInt(field).summaryStatistics();
-        return Math.max(seniorRange.getMin(), Math.min(seniorRange.getMax(), supportedValue));
+        return Math.max(seniorRange.getMin(), Math.min(seniorRange.getMax(), median));
     }
 
     private static List<Referral> getReferrals(List<Contact> replicas, ReplicaStates states) {
         List<Referral> referrals = new ArrayList<>();
         for (Contact replica : replicas) {
-            if (states.getState(replica).reply instanceof DirectoryReply.Answer answer) {
+            DirectoryReply reply = states.getState(replica).reply;
+            if (reply instanceof DirectoryReply.Answer answer) {
                 referrals.add(answer.referral());
+            } else if (reply instanceof DirectoryReply.Busy busy
+                    && busy.referral().isHot()) {
+                referrals.add(busy.referral());
             }
         }
         return referrals;

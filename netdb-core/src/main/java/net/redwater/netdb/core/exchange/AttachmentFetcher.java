@@ -78,7 +78,9 @@ final class AttachmentFetcher {
                 continue;
             }
             if (offer.pullCount == 0 || nowMillis >= offer.pulledAtMillis + getRetransmitDelayMillis(offer)) {
-                if (offer.pullCount == FragmentRequest.MAX_COUNT_PER_BLOB) {
+                // A target that announces an attachment and stalls must not hold back one that has arrived.
+                if ((offer.announced && offer.pullCount > 0 && fetchedCount > 0)
+                        || offer.pullCount == FragmentRequest.MAX_COUNT_PER_BLOB) {
                     continue;
                 }
                 sendPull(offer, nowMillis);
