@@ -28,9 +28,6 @@ final class ProxyAttempts {
     /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
     private static final int MAX_CONSECUTIVE_COUNT = 3;
 
-    /** A lookup that has lost one attempt has no time to lose another to a lie. */
-    private static final int RETRY_ANSWER_COUNT = 2;
-
     /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
     private static final int DISTRUSTING_ANSWER_COUNT = 3;
 
@@ -206,14 +203,12 @@ final class ProxyAttempts {
         if (ProxySelector.isOutgrown(route, proxyCount)) {
             route = route.withoutProxies();
         }
+        int answerCount = distrusting && route.proxies().isEmpty()
+                ? DISTRUSTING_ANSWER_COUNT
+                : context.hotKeys().getAnswerCount(key);
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        boolean surplus = hasStatedReferral() && selector.allowsSurplus(proxyCount);
-        int answerCount = context.hotKeys().getAnswerCount(key);
-        if (route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0))) {
-            answerCount = distrusting ? DISTRUSTING_ANSWER_COUNT : RETRY_ANSWER_COUNT;
-        }
-        ProxySelector.Selection selection =
-                selector.selectProxies(attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, surplus);
+        ProxySelector.Selection selection = selector.selectProxies(
+                attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, hasStatedReferral());
         int primaryCount = selection.primaries().size();
         if (primaryCount == 0) {
             return null;

@@ -33,7 +33,7 @@ final class ReferralVote {
     private static int selectValue(
             List<Referral> all, List<Referral> senior, int faultCount, ToIntFunction<Referral> field) {
         int[] values = all.stream().mapToInt(field).sorted().toArray();
-        // Of less than a quorum the higher value is taken: the missing replicas may be overloaded.
+        // Of less than a quorum the higher value is taken: the missing replicas may be shedding the key.
         int median = values[Math.max(faultCount, values.length / 2)];
         IntSummaryStatistics seniorRange = senior.stream().mapToInt(field).summaryStatistics();
         return Math.max(seniorRange.getMin(), Math.min(seniorRange.getMax(), median));
@@ -42,12 +42,8 @@ final class ReferralVote {
     private static List<Referral> getReferrals(List<Contact> replicas, ReplicaStates states) {
         List<Referral> referrals = new ArrayList<>();
         for (Contact replica : replicas) {
-            DirectoryReply reply = states.getState(replica).reply;
-            if (reply instanceof DirectoryReply.Answer answer) {
+            if (states.getState(replica).reply instanceof DirectoryReply.Answer answer) {
                 referrals.add(answer.referral());
-            } else if (reply instanceof DirectoryReply.Busy busy
-                    && busy.referral().isHot()) {
-                referrals.add(busy.referral());
             }
         }
         return referrals;

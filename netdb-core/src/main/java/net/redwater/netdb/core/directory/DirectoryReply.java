@@ -16,10 +16,12 @@ public sealed interface DirectoryReply {
             DirectoryReply reply = switch (code) {
                 case Answer.CODE, Answer.PROVISIONAL_CODE ->
                     new Answer(
-                            VersionStamp.read(reader), code == Answer.PROVISIONAL_CODE, Referral.readOptional(reader));
+                            VersionStamp.read(reader),
+                            code == Answer.PROVISIONAL_CODE,
+                            reader.getRemaining() > 0 ? Referral.read(reader) : Referral.NONE);
                 case Stored.CODE -> new Stored();
                 case NotReady.CODE -> new NotReady();
-                case Busy.CODE -> new Busy(reader.readU16(), reader.readU8(), Referral.readOptional(reader));
+                case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
                 default -> throw new MalformedMessageException("unknown reply code " + code);
             };
@@ -48,7 +50,9 @@ public sealed interface DirectoryReply {
         public byte[] encode() {
             ByteWriter writer = new ByteWriter(1 + VersionStamp.BYTES).writeU8(provisional ? PROVISIONAL_CODE : CODE);
             stamp.write(writer);
-            referral.writeOptional(writer);
+            if (!referral.equals(Referral.NONE)) {
+                referral.write(writer);
+            }
             return writer.toByteArray();
         }
     }
@@ -73,27 +77,21 @@ public sealed interface DirectoryReply {
         }
     }
 
-    /**
-     * The replica is overloaded or cannot write. {@code priceBits} is the {@link ProofOfWork} that a store needs, or 0.
-     * With a hot {@code referral}, it is this lookup's key that causes the overload.
-     */
-    record Busy(int retryAfterMillis, int priceBits, Referral referral) implements DirectoryReply {
+    /** The replica is overloaded or cannot write. {@code priceBits} is the {@link ProofOfWork} that a store needs, or 0. */
+    record Busy(int retryAfterMillis, int priceBits) implements DirectoryReply {
         private static final int CODE = 5;
 
         public Busy(int retryAfterMillis) {
             this(retryAfterMillis, 0);
         }
 
-        public Busy(int retryAfterMillis, int priceBits) {
-            this(retryAfterMillis, priceBits, Referral.NONE);
-        }
-
         @Override
         public byte[] encode() {
-            ByteWriter writer =
-                    new ByteWriter(4).writeU8(CODE).writeU16(retryAfterMillis).writeU8(priceBits);
-            referral.writeOptional(writer);
-            return writer.toByteArray();
+            return new ByteWriter(4)
+                    .writeU8(CODE)
+                    .writeU16(retryAfterMillis)
+                    .writeU8(priceBits)
+                    .toByteArray();
         }
     }
 

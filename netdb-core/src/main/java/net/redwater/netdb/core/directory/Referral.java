@@ -32,17 +32,6 @@ public record Referral(int proxyCount, int proxiedPercent) {
         writer.writeU16(proxyCount).writeU8(proxiedPercent);
     }
 
-    /** Reads the last field of a reply, which is omitted for {@link #NONE}. */
-    static Referral readOptional(ByteReader reader) {
-        return reader.getRemaining() > 0 ? read(reader) : NONE;
-    }
-
-    void writeOptional(ByteWriter writer) {
-        if (!equals(NONE)) {
-            write(writer);
-        }
-    }
-
     public boolean isHot() {
         return proxiedPercent > 0;
     }

@@ -115,6 +115,12 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
+    public void shedQuery() {
+        shed = true;
+        context.refusals().sendBusy(source, queryId);
+    }
+
+    @Override
     public void requestUpload(Consumer<byte[]> callback) {
         UploadCipher uploadCipher = plaintext.uploadCipher();
         if (uploadCipher != null && replyDatagram == null && pendingUpload == null) {

@@ -38,7 +38,7 @@ final class LookupHandler {
         this.referralPolicy = referralPolicy;
         this.attester = attester;
         answerCounter = metrics.getCounter("floodfill_answers", "Lookup queries answered.");
-        referralCounter = metrics.getCounter("floodfill_referrals", "Replies that referred the client to proxies.");
+        referralCounter = metrics.getCounter("floodfill_referrals", "Answers that referred the client to proxies.");
         attestationCounter = metrics.getCounter("floodfill_attestations", "Answers signed for proxies.");
         notReadyCounter = metrics.getCounter("floodfill_not_ready_replies", "Lookup queries refused with NOT_READY.");
     }
@@ -48,12 +48,7 @@ final class LookupHandler {
         SignedRecord record = store.findRecord(query.routingKey());
         Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
         if (referral.isHot() && referralPolicy.shouldShedHotKey()) {
-            // As a plain reply it counts toward the completion rules, so the client turns to proxies after one round
-            // trip.
-            if (request.requestAdmission(query.routingKey().suffix())) {
-                referralCounter.increment();
-                request.reply(ReferralPolicy.createSheddingReply(referral).encode(), null);
-            }
+            request.shedQuery();
             return;
         }
         answerQuery(request, query, record, referral, answer -> {

@@ -2,7 +2,6 @@ package net.redwater.netdb.core.floodfill;
 
 import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.KeyCapacity;
-import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
@@ -17,7 +16,7 @@ final class ReferralPolicy {
     /** A longer queue makes replies late, and the resulting hedges and retransmissions displace the attestations. */
     private static final long MAX_QUEUE_DELAY_MILLIS = 50;
 
-    private static final int SHEDDING_MILLIS = 1000;
+    private static final long SHEDDING_MILLIS = 1000;
 
     /** In a smaller table there are too few proxies to do better than the replicas. */
     private static final int MIN_SHEDDING_TABLE_SIZE = 48;
@@ -58,12 +57,6 @@ final class ReferralPolicy {
             shedUntilMillis = nowMillis + SHEDDING_MILLIS;
         }
         return nowMillis < shedUntilMillis;
-    }
-
-    /** A replica sheds a key when its rate jumps, which the estimate lags, so it states twice the proxies. */
-    static DirectoryReply createSheddingReply(Referral referral) {
-        return new DirectoryReply.Busy(
-                SHEDDING_MILLIS, 0, new Referral(Math.min(Referral.MAX_PROXY_COUNT, 2 * referral.proxyCount()), 100));
     }
 
     /**

@@ -44,6 +44,11 @@ public abstract class ForwardingRequest implements IncomingRequest {
     }
 
     @Override
+    public void shedQuery() {
+        delegate.shedQuery();
+    }
+
+    @Override
     public void requestUpload(Consumer<byte[]> callback) {
         delegate.requestUpload(callback);
     }
