@@ -20,7 +20,7 @@ final class HotKeys {
     /** Every answer renews or withdraws a referral, so this matters only to an identity that has stopped asking. */
     private static final long RETENTION_MILLIS = 20 * 60_000;
 
-    /** What is assumed of replicas that are too overloaded to state a referral. */
+    /** What is assumed of replicas that are too overloaded for a vote on the referral. */
     static final Referral ASSUMED_REFERRAL = new Referral(64, 100);
 
     /** A last relay can fake an overload, to recognize the identity's next lookup of the key by its route. */
@@ -73,7 +73,7 @@ final class HotKeys {
         return entry == null ? Referral.NONE : entry.referral;
     }
 
-    /** Returns whether {@code key} is hot by its replicas' answers, and not by assumption. */
+    /** Returns whether {@code key} is hot by some replica's answer, and not by refusals alone. */
     boolean isStated(RecordKey key) {
         Entry entry = findEntry(key);
         return entry != null && entry.stated;
@@ -102,10 +102,13 @@ final class HotKeys {
     }
 
     /** Adds {@code key} with {@link #ASSUMED_REFERRAL}, unless it is hot already. */
-    void assumeReferral(RecordKey key) {
-        if (findEntry(key) == null) {
-            putEntry(key, new Entry(), ASSUMED_RETENTION_MILLIS);
+    void assumeReferral(RecordKey key, boolean stated) {
+        Entry entry = findEntry(key);
+        if (entry == null) {
+            entry = new Entry();
+            putEntry(key, entry, ASSUMED_RETENTION_MILLIS);
         }
+        entry.stated |= stated;
     }
 
     /** Does nothing unless {@code key} is hot. */

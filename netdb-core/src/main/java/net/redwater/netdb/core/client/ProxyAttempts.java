@@ -142,7 +142,7 @@ final class ProxyAttempts {
                 || (failed && states.isAnyReferring(groups.senior()))
                 || (response.timedOut() && !states.hasAnyReply());
         if (referred) {
-            context.hotKeys().assumeReferral(key);
+            context.hotKeys().assumeReferral(key, ReferralVote.hasHotAnswer(groups, states));
         }
         // A BUSY does not say which key causes the overload, so the referrals in any answers take precedence.
         if (context.hotKeys().getReferral(key).isHot()) {

@@ -30,6 +30,10 @@ final class ReferralVote {
                 selectValue(all, senior, faultCount, Referral::proxiedPercent)));
     }
 
+    static boolean hasHotAnswer(ReplicaGroups groups, ReplicaStates states) {
+        return getReferrals(groups.getMembers(), states).stream().anyMatch(Referral::isHot);
+    }
+
     private static int selectValue(
             List<Referral> all, List<Referral> senior, int faultCount, ToIntFunction<Referral> field) {
         int[] values = all.stream().mapToInt(field).sorted().toArray();
