@@ -17,6 +17,9 @@ import net.redwater.netdb.core.runtime.Counter;
 final class KeyBatcher {
     private static final double INITIAL_COLLECTION_MILLIS = 300;
 
+    /** A last relay replaces or abandons an answer that is later than announced. */
+    private static final double COLLECTION_MARGIN = 1.25;
+
     private record PendingQuery(IncomingRequest request, ProxyQuery query) {}
 
     private final ProxyContext context;
@@ -52,8 +55,9 @@ final class KeyBatcher {
         }
         double pacingMillis =
                 batchSize * context.budget().getPacingMillis(query, KeyCapacity.PROOF_WIRE_BYTES + recordBytes);
-        request.announceAttachment(
-                timerAtMillis - context.getMonotonicMillis() + (long) (collectionMillis + pacingMillis));
+        request.announceAttachment(timerAtMillis
+                - context.getMonotonicMillis()
+                + (long) (collectionMillis * COLLECTION_MARGIN + pacingMillis));
     }
 
     /** Answers the queries of the open batch without attestations. Batches that have been sent still get theirs. */

@@ -28,8 +28,8 @@ final class ProxyAttempts {
     /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
     private static final int MAX_CONSECUTIVE_COUNT = 3;
 
-    /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
-    private static final int DISTRUSTING_ANSWER_COUNT = 3;
+    /** The last relay cannot tell a lie from an answer, so in a retry it fetches this many. */
+    private static final int RETRY_ANSWER_COUNT = 2;
 
     /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
     private static final int SENIOR_ONLY_ANSWER_COUNT = 2;
@@ -103,7 +103,7 @@ final class ProxyAttempts {
     boolean hasFreeAttempts() {
         return enabled
                 && !exhausted
-                && (queriesByAttemptIndex.size() < (hasStatedReferral() ? MAX_CONSECUTIVE_COUNT : 1)
+                && (queriesByAttemptIndex.size() < (isProbablyHot() ? MAX_CONSECUTIVE_COUNT : 1)
                         || pendingAttempt != null);
     }
 
@@ -142,7 +142,7 @@ final class ProxyAttempts {
                 || (failed && states.isAnyReferring(groups.senior()))
                 || (response.timedOut() && !states.hasAnyReply());
         if (referred) {
-            context.hotKeys().assumeReferral(key, ReferralVote.hasHotAnswer(groups, states));
+            context.hotKeys().assumeReferral(key, ReferralVote.isProbablyHot(groups, states));
         }
         // A BUSY does not say which key causes the overload, so the referrals in any answers take precedence.
         if (context.hotKeys().getReferral(key).isHot()) {
@@ -186,8 +186,8 @@ final class ProxyAttempts {
         }
     }
 
-    private boolean hasStatedReferral() {
-        return context.hotKeys().isStated(key);
+    private boolean isProbablyHot() {
+        return context.hotKeys().isProbablyHot(key);
     }
 
     private static boolean haveQuorumsReplied(Response response, ReplicaGroups groups) {
@@ -203,12 +203,14 @@ final class ProxyAttempts {
         if (ProxySelector.isOutgrown(route, proxyCount)) {
             route = route.withoutProxies();
         }
-        int answerCount = distrusting && route.proxies().isEmpty()
-                ? DISTRUSTING_ANSWER_COUNT
-                : context.hotKeys().getAnswerCount(key);
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        ProxySelector.Selection selection = selector.selectProxies(
-                attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, hasStatedReferral());
+        boolean surplus = isProbablyHot() && selector.allowsSurplus(proxyCount);
+        int answerCount = context.hotKeys().getAnswerCount(key);
+        if (route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0))) {
+            answerCount = RETRY_ANSWER_COUNT;
+        }
+        ProxySelector.Selection selection =
+                selector.selectProxies(attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, surplus);
         int primaryCount = selection.primaries().size();
         if (primaryCount == 0) {
             return null;
@@ -228,7 +230,9 @@ final class ProxyAttempts {
                         Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY));
         return new Request(
                 targets,
-                List.of(new Request.CompletionRule((1 << targets.size()) - 1, replyCount)),
+                List.of(new Request.CompletionRule(
+                        (1 << targets.size()) - 1,
+                        Math.min(replyCount, context.hotKeys().getAnswerCount(key)))),
                 replyCount,
                 null,
                 false,

@@ -24,7 +24,7 @@ final class ProxySelector {
     private static final int OVERFLOW_FACTOR = 4;
 
     /** In a larger crowd a surplus proxy would take bandwidth that others need. */
-    private static final int MAX_SURPLUS_RANGE = 64;
+    private static final int MAX_SURPLUS_PROXY_COUNT = 160;
 
     /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
     private static final double COUNT_TOLERANCE = 1.5;
@@ -53,6 +53,11 @@ final class ProxySelector {
         return proxyCount > route.proxyCount() * COUNT_TOLERANCE;
     }
 
+    /** Returns whether the proxies of a crowd of {@code proxyCount} can afford queries and answers that go unused. */
+    boolean allowsSurplus(int proxyCount) {
+        return widening == 1 && proxyCount <= MAX_SURPLUS_PROXY_COUNT;
+    }
+
     /**
      * Returns {@code knownProxies} if at least {@code answerCount} of them are still usable, and otherwise draws that
      * many primaries, or as many as are left to ask. With a surplus one, a silent or distant proxy causes no delay.
@@ -63,7 +68,7 @@ final class ProxySelector {
             int proxyCount,
             List<Contact> knownProxies,
             int answerCount,
-            boolean allowsSurplus) {
+            boolean surplus) {
         int range = (int) Math.min(
                 Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, askedProxies.size() + answerCount + 1));
         List<Contact> ranking = ProxyRanking.findProxies(
@@ -79,7 +84,7 @@ final class ProxySelector {
                 .filter(isEligible.and(tolerated::contains))
                 .toList());
         if (selected.size() < answerCount) {
-            int drawCount = answerCount + (allowsSurplus && widening == 1 && range <= MAX_SURPLUS_RANGE ? 1 : 0);
+            int drawCount = answerCount + (surplus ? 1 : 0);
             selected.addAll(drawProxies(getPrefix(ranking, range), drawCount - selected.size(), isEligible));
         }
         askedProxies.addAll(selected);

@@ -16,6 +16,7 @@ final class AttachmentFetcher {
 
     private final Transport transport;
     private final int attachmentLimit;
+    private final int requiredCount;
     private final FanOutTiming timing;
     private final List<Offer> offers = new ArrayList<>();
     private int fetchedCount;
@@ -44,9 +45,11 @@ final class AttachmentFetcher {
         }
     }
 
-    AttachmentFetcher(Transport transport, int attachmentLimit, FanOutTiming timing) {
+    AttachmentFetcher(Transport transport, FanOutPlan plan, FanOutTiming timing) {
         this.transport = transport;
-        this.attachmentLimit = attachmentLimit;
+        attachmentLimit = plan.attachmentLimit();
+        requiredCount =
+                plan.rules().isEmpty() ? attachmentLimit : plan.rules().get(0).replyCount();
         this.timing = timing;
     }
 
@@ -74,13 +77,11 @@ final class AttachmentFetcher {
         int missingCount = attachmentLimit - fetchedCount;
         for (int index = 0; index < offers.size() && missingCount > 0; index++) {
             Offer offer = offers.get(index);
-            if (offer.attachment != null) {
+            if (offer.attachment != null || isAbandoned(offer, nowMillis)) {
                 continue;
             }
             if (offer.pullCount == 0 || nowMillis >= offer.pulledAtMillis + getRetransmitDelayMillis(offer)) {
-                // A target that announces an attachment and stalls must not hold back one that has arrived.
-                if ((offer.announced && offer.pullCount > 0 && fetchedCount > 0)
-                        || offer.pullCount == FragmentRequest.MAX_COUNT_PER_BLOB) {
+                if (offer.pullCount == FragmentRequest.MAX_COUNT_PER_BLOB) {
                     continue;
                 }
                 sendPull(offer, nowMillis);
@@ -113,6 +114,14 @@ final class AttachmentFetcher {
             }
         }
         return null;
+    }
+
+    /** A target that announces an attachment and stalls must not hold back as many as the first rule asks for. */
+    private boolean isAbandoned(Offer offer, long nowMillis) {
+        return offer.announced
+                && fetchedCount >= requiredCount
+                && offer.pullCount > 0
+                && (offer.pullCount > 1 || nowMillis >= offer.pulledAtMillis + offer.hedgeDelayMillis);
     }
 
     /** An announced delay is an estimate, so such an attachment is awaited for longer. */

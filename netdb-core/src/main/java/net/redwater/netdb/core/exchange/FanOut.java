@@ -73,7 +73,7 @@ final class FanOut implements Cancellable {
         FanOutTiming timing =
                 FanOutTiming.create(dispatcher.getDelayEstimator().getHedgeDelayMillis(), plan.timeoutMillis());
         schedule = new QuerySchedule(plan, resolvedMask, timing, nowMillis);
-        attachments = new AttachmentFetcher(environment.transport(), plan.attachmentLimit(), timing);
+        attachments = new AttachmentFetcher(environment.transport(), plan, timing);
         uploads = plan.upload() == null
                 ? null
                 : new UploadSender(environment.transport(), relayFlow, plan.upload(), plan.uploadToAll(), targetCount);
