@@ -18,6 +18,9 @@ final class ReferralPolicy {
 
     private static final long SHEDDING_MILLIS = 1000;
 
+    /** Clients follow the median replica, so one with a thinner uplink must bear more than its own limit. */
+    private static final double SHEDDING_LOAD_FACTOR = 2;
+
     /** In a smaller table there are too few proxies to do better than the replicas. */
     private static final int MIN_SHEDDING_TABLE_SIZE = 48;
 
@@ -26,6 +29,7 @@ final class ReferralPolicy {
     private final MembershipView membership;
     private final KeyCapacity capacity;
     private final KeyRateMonitor rateMonitor;
+    private final KeyRateMonitor directRateMonitor;
     private long shedUntilMillis = Long.MIN_VALUE;
 
     ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership, KeyCapacity capacity) {
@@ -34,6 +38,7 @@ final class ReferralPolicy {
         this.membership = membership;
         this.capacity = capacity;
         rateMonitor = new KeyRateMonitor(capacity.getDirectRate());
+        directRateMonitor = new KeyRateMonitor(capacity.getDirectRate());
     }
 
     /** Counts a direct lookup of {@code record}, which is null for a missing key, and returns the referral for it. */
@@ -49,9 +54,12 @@ final class ReferralPolicy {
                 record);
     }
 
-    /** Returns whether to refuse a direct lookup of a hot key. */
-    boolean shouldShedHotKey() {
+    /** Counts a direct lookup, and returns whether to refuse it. */
+    boolean shouldShedLookup(RoutingKey routingKey) {
         long nowMillis = clock.getMonotonicMillis();
+        if (directRateMonitor.recordLookup(routingKey, nowMillis) <= SHEDDING_LOAD_FACTOR * capacity.getDirectRate()) {
+            return false;
+        }
         if (loadControl.getQueueDelayMillis() > MAX_QUEUE_DELAY_MILLIS
                 && membership.getTable().size() >= MIN_SHEDDING_TABLE_SIZE) {
             shedUntilMillis = nowMillis + SHEDDING_MILLIS;
