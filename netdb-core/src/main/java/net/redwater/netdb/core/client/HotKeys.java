@@ -56,7 +56,6 @@ final class HotKeys {
         final Map<List<RecordKey>, Route> routes = new BoundedMap<>(MAX_ROUTE_COUNT);
 
         Referral referral = ASSUMED_REFERRAL;
-        boolean probablyHot;
         long expiryMillis;
         int answerCount = 1;
     }
@@ -71,12 +70,6 @@ final class HotKeys {
     Referral getReferral(RecordKey key) {
         Entry entry = findEntry(key);
         return entry == null ? Referral.NONE : entry.referral;
-    }
-
-    /** Returns whether {@code key} is hot by more than a timeout or a few refusals. */
-    boolean isProbablyHot(RecordKey key) {
-        Entry entry = findEntry(key);
-        return entry != null && entry.probablyHot;
     }
 
     Route getRoute(RecordKey key, Tunnel tunnel) {
@@ -96,19 +89,15 @@ final class HotKeys {
         Entry entry = Objects.requireNonNullElseGet(entries.remove(key), Entry::new);
         if (referral.isHot()) {
             entry.referral = referral;
-            entry.probablyHot = true;
             putEntry(key, entry, RETENTION_MILLIS);
         }
     }
 
     /** Adds {@code key} with {@link #ASSUMED_REFERRAL}, unless it is hot already. */
-    void assumeReferral(RecordKey key, boolean probablyHot) {
-        Entry entry = findEntry(key);
-        if (entry == null) {
-            entry = new Entry();
-            putEntry(key, entry, ASSUMED_RETENTION_MILLIS);
+    void assumeReferral(RecordKey key) {
+        if (findEntry(key) == null) {
+            putEntry(key, new Entry(), ASSUMED_RETENTION_MILLIS);
         }
-        entry.probablyHot |= probablyHot;
     }
 
     /** Does nothing unless {@code key} is hot. */

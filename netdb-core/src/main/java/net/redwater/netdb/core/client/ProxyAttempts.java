@@ -86,8 +86,8 @@ final class ProxyAttempts {
         if (pendingAttempt != null) {
             discardRoute(pendingAttempt);
         }
-        enabled |= attempt.index() > 0 && context.hotKeys().getReferral(key).isHot();
-        boolean due = enabled && consecutiveCount < MAX_CONSECUTIVE_COUNT;
+        enabled |= attempt.index() > 0 && isHot();
+        boolean due = enabled && consecutiveCount < getAttemptLimit();
         Request request = due ? createProxyRequest(attempt, groups) : null;
         exhausted |= due && request == null;
         pendingAttempt = request == null ? null : attempt;
@@ -101,10 +101,7 @@ final class ProxyAttempts {
 
     /** Returns whether the lookup has yet to make the attempts that cost no retry budget. */
     boolean hasFreeAttempts() {
-        return enabled
-                && !exhausted
-                && (queriesByAttemptIndex.size() < (isProbablyHot() ? MAX_CONSECUTIVE_COUNT : 1)
-                        || pendingAttempt != null);
+        return enabled && !exhausted && (queriesByAttemptIndex.size() < getAttemptLimit() || pendingAttempt != null);
     }
 
     /** Returns a BUSY result if all proxies of the latest response refused. */
@@ -139,16 +136,21 @@ final class ProxyAttempts {
                 || attempt.index() > 0
                 || (!response.refusals().isEmpty() && !haveQuorumsReplied(response, groups));
         boolean referred = states.areReferring(groups)
-                || (failed && states.isAnyReferring(groups.senior()))
-                || (response.timedOut() && !states.hasAnyReply());
+                || (failed
+                        && states.isAnyReferring(
+                                states.isAnyBusy(groups.senior()) ? groups.getMembers() : groups.senior()));
         if (referred) {
-            context.hotKeys().assumeReferral(key, ReferralVote.isProbablyHot(groups, states));
+            context.hotKeys().assumeReferral(key);
         }
-        // A BUSY does not say which key causes the overload, so the referrals in any answers take precedence.
-        if (context.hotKeys().getReferral(key).isHot()) {
-            updateReferral(groups);
+        if (isHot()) {
+            // Replicas that shed the key do not vote, so the others cannot declare it cold.
+            boolean shed = groups.senior().stream().map(states::getState).anyMatch(ReplicaState::isSheddingKey);
+            ReferralVote.findReferral(groups, states)
+                    .filter(referral -> referral.isHot() || !shed)
+                    .ifPresent(this::saveReferral);
         }
-        enabled = context.hotKeys().getReferral(key).isHot();
+        // Replicas whose processors are saturated send nothing at all.
+        enabled = isHot() || (response.timedOut() && !states.hasAnyReply() && queriesByAttemptIndex.isEmpty());
     }
 
     /** Adds the valid attestations in {@code response} to the tally. */
@@ -158,7 +160,7 @@ final class ProxyAttempts {
         }
         int busyCount = selector.recordResponse(response);
         overloaded = busyCount >= MIN_OVERLOADED_PROXY_COUNT;
-        if (busyCount > 0) {
+        if (busyCount > 0 && isHot()) {
             // The replicas have far less capacity than the proxies, so this attempt is no reason to turn to them.
             consecutiveCount = Math.max(0, consecutiveCount - 1);
         }
@@ -186,8 +188,12 @@ final class ProxyAttempts {
         }
     }
 
-    private boolean isProbablyHot() {
-        return context.hotKeys().isProbablyHot(key);
+    private int getAttemptLimit() {
+        return isHot() ? MAX_CONSECUTIVE_COUNT : 1;
+    }
+
+    private boolean isHot() {
+        return context.hotKeys().getReferral(key).isHot();
     }
 
     private static boolean haveQuorumsReplied(Response response, ReplicaGroups groups) {
@@ -204,7 +210,7 @@ final class ProxyAttempts {
             route = route.withoutProxies();
         }
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        boolean surplus = isProbablyHot() && selector.allowsSurplus(proxyCount);
+        boolean surplus = isHot() && selector.allowsSurplus(proxyCount);
         int answerCount = context.hotKeys().getAnswerCount(key);
         if (route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0))) {
             answerCount = RETRY_ANSWER_COUNT;
@@ -262,7 +268,7 @@ final class ProxyAttempts {
             return false;
         }
         windowMillis = answer.windowMillis();
-        updateReferral(groups);
+        ReferralVote.findReferral(groups, states).ifPresent(this::saveReferral);
         if (ProxyAnswer.hasOnlySeniorQuorum(groups, answers.keySet())
                 && seniorOnlyProxies.add(proxy)
                 && seniorOnlyProxies.size() == SENIOR_ONLY_ANSWER_COUNT) {
@@ -274,9 +280,8 @@ final class ProxyAttempts {
         return true;
     }
 
-    private void updateReferral(ReplicaGroups groups) {
-        ReferralVote.findReferral(groups, states)
-                .ifPresent(referral -> context.hotKeys().putReferral(key, referral));
+    private void saveReferral(Referral referral) {
+        context.hotKeys().putReferral(key, referral);
     }
 
     /** Lets the identity's next lookup of the key start where this one succeeded. */

@@ -8,7 +8,6 @@ import java.util.function.ToIntFunction;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** Combines the referrals in the answers of one lookup, some of which may be lies. */
@@ -29,16 +28,6 @@ final class ReferralVote {
         return Optional.of(new Referral(
                 selectValue(all, senior, faultCount, Referral::proxyCount),
                 selectValue(all, senior, faultCount, Referral::proxiedPercent)));
-    }
-
-    /** Returns whether any answer calls the key hot, or there is none and a whole read quorum has refused. */
-    static boolean isProbablyHot(ReplicaGroups groups, ReplicaStates states) {
-        List<Referral> referrals = getReferrals(groups.getMembers(), states);
-        return referrals.isEmpty()
-                ? Quorum.areMet(
-                        groups.getReadQuorums(),
-                        replica -> states.getState(replica).isBusy())
-                : referrals.stream().anyMatch(Referral::isHot);
     }
 
     private static int selectValue(

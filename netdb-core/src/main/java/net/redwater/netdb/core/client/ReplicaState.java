@@ -2,6 +2,7 @@ package net.redwater.netdb.core.client;
 
 import java.util.List;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +64,15 @@ final class ReplicaState {
         return isBusy() || reply instanceof DirectoryReply.NotReady;
     }
 
-    /** Returns whether the reply suggests asking proxies. An overloaded replica has bandwidth only for BUSY. */
+    /** Returns whether the replica refused because of this key. Any other BUSY is no reason to ask proxies. */
+    boolean isSheddingKey() {
+        return reply instanceof DirectoryReply.Busy busy
+                && busy.retryAfterMillis() == Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS;
+    }
+
+    /** Returns whether the reply suggests asking proxies. */
     boolean isReferring() {
-        return isBusy()
+        return isSheddingKey()
                 || (reply instanceof DirectoryReply.Answer answer
                         && answer.referral().isHot());
     }

@@ -41,6 +41,7 @@ final class FanOut implements Cancellable {
     private Cancellable timer = Cancellable.NONE;
     private long timerAtMillis = FanOutTiming.NEVER;
     private boolean finished;
+    private int hotKeyMask;
 
     /** Whether a target is overloaded, so that the attachment is not worth its bytes until a quorum has answered. */
     private boolean pullDeferred;
@@ -127,9 +128,11 @@ final class FanOut implements Cancellable {
         advanceState();
     }
 
-    /** A relay leaves the retry to the origin. A direct request, such as a probe, keeps retransmitting instead. */
-    void handleBusy(SentQuery query) {
-        if (relayFlow != null && schedule.recordReply(query.getTargetBit(), true)) {
+    void handleBusy(SentQuery query, BusyDatagram busy) {
+        if (busy.retryAfterMillis() == Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS) {
+            hotKeyMask |= query.getTargetBit();
+        }
+        if (acceptsRefusals() && schedule.recordReply(query.getTargetBit(), true)) {
             if (uploads != null) {
                 uploads.removeRequest(query.targetIndex());
             }
@@ -225,9 +228,14 @@ final class FanOut implements Cancellable {
         dispatcher.sendQuery(query);
     }
 
-    /** Direct requests need every chance, and uploads are repaired by retransmission, so only relayed reads are limited. */
+    /** A relay leaves the retry to the origin, and spares can replace a target. A probe keeps retransmitting instead. */
+    private boolean acceptsRefusals() {
+        return relayFlow != null || plan.spareMask() != 0;
+    }
+
+    /** Probes need every chance, and uploads are repaired by retransmission, so only reads are limited. */
     private boolean mayRetransmit(SentQuery query) {
-        if (relayFlow == null || uploads != null) {
+        if (!acceptsRefusals() || uploads != null) {
             return true;
         }
         // The query to an overloaded target was probably shed and not lost. A retry must still establish silence (R6).
@@ -268,7 +276,11 @@ final class FanOut implements Cancellable {
             if (query != null && (replyMask & query.getTargetBit()) == 0) {
                 Integer retryAfterMillis = findRetryAfterMillis(query);
                 if (retryAfterMillis != null) {
-                    refusals.add(new FanOutResult.Refusal(query.targetIndex(), retryAfterMillis));
+                    refusals.add(new FanOutResult.Refusal(
+                            query.targetIndex(),
+                            (hotKeyMask & query.getTargetBit()) == 0
+                                    ? retryAfterMillis
+                                    : Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS));
                 }
             }
         }

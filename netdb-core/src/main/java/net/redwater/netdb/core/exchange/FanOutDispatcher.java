@@ -74,7 +74,7 @@ final class FanOutDispatcher {
         if (query != null) {
             busyTargets.addTarget(
                     source, busy.retryAfterMillis(), environment.clock().getMonotonicMillis());
-            query.fanOut().handleBusy(query);
+            query.fanOut().handleBusy(query, busy);
         }
     }
 

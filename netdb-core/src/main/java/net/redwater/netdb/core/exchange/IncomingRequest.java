@@ -36,8 +36,8 @@ public interface IncomingRequest {
     /** Keeps the coming {@link #reply} from counting toward the completion rules, so that the fan-out awaits others. */
     void excludeFromRules();
 
-    /** Refuses with a BUSY datagram, as a failed admission does. */
-    void shedQuery();
+    /** Refuses with a BUSY datagram that names this query's key as the cause of the overload. */
+    void shedHotKeyQuery();
 
     /** Asks for the request's upload. {@code callback} runs at most once, and never after the query is answered. */
     void requestUpload(Consumer<byte[]> callback);

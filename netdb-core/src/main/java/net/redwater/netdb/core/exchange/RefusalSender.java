@@ -41,8 +41,12 @@ final class RefusalSender {
     }
 
     void sendBusy(Endpoint source, int queryId) {
+        sendBusy(source, queryId, loadControl.getRetryAfterMillis());
+    }
+
+    void sendBusy(Endpoint source, int queryId, int retryAfterMillis) {
         busyCounter.increment();
-        sendRefusal(source, new BusyDatagram(queryId, loadControl.getRetryAfterMillis()).encode());
+        sendRefusal(source, new BusyDatagram(queryId, retryAfterMillis).encode());
     }
 
     void sendRefusal(Endpoint source, byte[] datagram) {

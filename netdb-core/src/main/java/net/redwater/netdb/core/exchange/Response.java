@@ -24,5 +24,8 @@ public record Response(List<Reply> replies, List<Refusal> refusals, boolean time
     public record Reply(Contact floodfill, byte[] payload, byte @Nullable [] attachment) {}
 
     /** A refusal that is not authenticated: the last relay may have made it up. */
-    public record Refusal(Contact floodfill, int retryAfterMillis) {}
+    public record Refusal(Contact floodfill, int retryAfterMillis) {
+        /** The {@code retryAfterMillis} by which a target says that this query's key causes its overload. */
+        public static final int HOT_KEY_RETRY_AFTER_MILLIS = 0;
+    }
 }

@@ -115,9 +115,9 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
-    public void shedQuery() {
+    public void shedHotKeyQuery() {
         shed = true;
-        context.refusals().sendBusy(source, queryId);
+        context.refusals().sendBusy(source, queryId, Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS);
     }
 
     @Override

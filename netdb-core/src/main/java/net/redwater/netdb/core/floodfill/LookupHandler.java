@@ -48,7 +48,7 @@ final class LookupHandler {
         SignedRecord record = store.findRecord(query.routingKey());
         Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
         if (referralPolicy.shouldShedLookup(query.routingKey())) {
-            request.shedQuery();
+            request.shedHotKeyQuery();
             return;
         }
         answerQuery(request, query, record, referral, answer -> {

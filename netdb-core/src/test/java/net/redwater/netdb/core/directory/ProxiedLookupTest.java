@@ -93,13 +93,15 @@ class ProxiedLookupTest {
 
     @Test
     void provisionalAttestationsDoNotDisplaceFirmOnes() {
-        refuseLookups(replicas);
         fixture.getClosest()
                 .subList(0, 2)
                 .forEach(replica -> attestAnswer(replica, new DirectoryReply.Answer(VersionStamp.NONE, true), null));
 
-        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
-        assertThat(sumCounters("proxy_batches")).isOne();
+        Response response = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+
+        assertThat(ProxyAnswer.decode(response.replies().get(0).attachment()).attestations())
+                .hasSizeBetween(5, 7)
+                .noneMatch(attestation -> attestation.answer().provisional());
     }
 
     @Test
@@ -162,11 +164,10 @@ class ProxiedLookupTest {
 
     @Test
     void busyReplicasOfAColdKeyDoNotSendTheClientToProxies() {
-        refuseLookups(fixture.getClosest().subList(0, 4));
-        refuseLookups(List.of(fixture.floodfills.get(
-                fixture.table.getReplicas(fixture.routingKey).getWitnesses().get(0))));
+        overrideHandlers(
+                replicas, RequestType.LOOKUP, request -> request.refuse(new DirectoryReply.Busy(500).encode()));
 
-        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(false));
+        assertThat(lookup(client)).isInstanceOf(OperationResult.Busy.class);
         assertThat(sumCounters("proxy_batches")).isZero();
     }
 
@@ -345,7 +346,7 @@ class ProxiedLookupTest {
     }
 
     private static void refuseLookups(List<DirectoryFixture.Router> routers) {
-        overrideHandlers(routers, RequestType.LOOKUP, request -> request.refuse(new DirectoryReply.Busy(500).encode()));
+        overrideHandlers(routers, RequestType.LOOKUP, IncomingRequest::shedHotKeyQuery);
     }
 
     private static void referLookups(List<DirectoryFixture.Router> routers) {

@@ -44,8 +44,8 @@ public abstract class ForwardingRequest implements IncomingRequest {
     }
 
     @Override
-    public void shedQuery() {
-        delegate.shedQuery();
+    public void shedHotKeyQuery() {
+        delegate.shedHotKeyQuery();
     }
 
     @Override
