@@ -151,7 +151,7 @@ final class AttemptScheduler {
         retryAcquired = false;
         Attempt attempt =
                 new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis(), getHedgeRoundTripMillis(tunnel));
-        SentAttempt sent = new SentAttempt(tunnel, context.getMonotonicMillis());
+        SentAttempt sent = new SentAttempt(tunnel);
         sentAttempts.add(sent);
         Request request = operation.createRequest(attempt);
         if (request == null) {
@@ -214,11 +214,8 @@ final class AttemptScheduler {
             return false;
         }
         SentAttempt latest = sentAttempts.get(attemptCount - 1);
-        // When a hedge is unanswered too, the new tunnel probably replaces the failed ones.
-        boolean lateHedge = attemptCount >= 2
-                && context.getMonotonicMillis() - latest.sentMillis > latest.tunnel.getRoundTripMillis() / 2;
         // A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier.
-        return !latest.answered && (lateHedge || !context.tunnels().getTunnels().contains(latest.tunnel));
+        return !latest.answered && !context.tunnels().getTunnels().contains(latest.tunnel);
     }
 
     private void scheduleRetry(long minDelayMillis) {
@@ -252,12 +249,10 @@ final class AttemptScheduler {
 
     private static final class SentAttempt {
         final Tunnel tunnel;
-        final long sentMillis;
         Cancellable request = Cancellable.NONE;
         boolean answered;
 
-        SentAttempt(Tunnel tunnel, long sentMillis) {
-            this.sentMillis = sentMillis;
+        SentAttempt(Tunnel tunnel) {
             this.tunnel = tunnel;
         }
 

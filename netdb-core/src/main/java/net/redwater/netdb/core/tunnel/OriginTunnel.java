@@ -66,6 +66,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             SealedRequest sealedRequest,
             Consumer<Response> callback,
             long sentMillis,
+            int timeoutMillis,
             int firstSequence,
             int cellCount) {
         boolean containsCell(int truncatedSequence) {
@@ -103,8 +104,13 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         SealedRequest sealedRequest = context.exchange().seal(request);
         int messageId = allocateMessageId();
         List<Frame> frames = Frame.splitMessage(messageId, sealedRequest.encode());
-        PendingRequest pending =
-                new PendingRequest(sealedRequest, callback, context.getNowMillis(), lastSequence + 1, frames.size());
+        PendingRequest pending = new PendingRequest(
+                sealedRequest,
+                callback,
+                context.getNowMillis(),
+                request.timeoutMillis(),
+                lastSequence + 1,
+                frames.size());
         pendingRequests.put(messageId, pending);
         frames.forEach(this::sendFrame);
         monitor.expectAnswer();
@@ -234,6 +240,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         }
         Response response = pending.sealedRequest().openResponse(message);
         pendingRequests.remove(messageId);
+        monitor.recordResponse(context.getNowMillis() - pending.sentMillis(), pending.timeoutMillis());
         listener.handleAdmittedRequest();
         if (response.timedOut() || response.replies().isEmpty()) {
             listener.handleMissedResponse(this);

@@ -6,7 +6,7 @@ import net.redwater.netdb.core.record.RecordKey;
 
 /** A built tunnel, as the identity that owns it sees it. */
 public interface Tunnel extends Channel {
-    /** Returns the smoothed round-trip time to the last relay. */
+    /** Returns the estimated round-trip time to the last relay. */
     long getRoundTripMillis();
 
     /** Returns the relays' router keys, first hop first. */

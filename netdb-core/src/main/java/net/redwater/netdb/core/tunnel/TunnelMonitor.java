@@ -2,7 +2,6 @@ package net.redwater.netdb.core.tunnel;
 
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
-import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 
 /**
@@ -26,11 +25,10 @@ final class TunnelMonitor {
     private final Environment environment;
     private final Listener listener;
     private final TimeoutBackoff backoff;
-    private final RoundTripEstimator roundTrip;
+    private final TunnelRoundTrip roundTrip;
     private final DeadlineTimer timer;
     private final CellLossDetector lossDetector;
     private TunnelHealth health = TunnelHealth.RESPONSIVE;
-    private boolean sampled;
     private boolean lossy;
     private boolean awaitingAnswer;
     private boolean awaitingEcho;
@@ -61,7 +59,7 @@ final class TunnelMonitor {
         this.backoff = backoff;
         this.environment = environment;
         this.listener = listener;
-        roundTrip = new RoundTripEstimator(buildMillis);
+        roundTrip = new TunnelRoundTrip(buildMillis);
         timer = new DeadlineTimer(environment, this::handleTimeout);
         lossDetector =
                 new CellLossDetector(environment.scheduler(), this::getAnswerTimeoutMillis, this::handleCellLoss);
@@ -74,7 +72,7 @@ final class TunnelMonitor {
     }
 
     long getRoundTripMillis() {
-        return roundTrip.getMeanMillis();
+        return roundTrip.getMillis();
     }
 
     /** Called for each request or probe that is sent. */
@@ -102,11 +100,14 @@ final class TunnelMonitor {
         // A late echo causes a second probe unless this router was paused, in which case it measures the pause.
         long sampleMillis = getNowMillis() - lastProbeMillis;
         if (unansweredProbeCount == 1 && sampleMillis <= getAnswerTimeoutMillis() + FAILURE_MARGIN_MILLIS) {
-            // The first sample replaces the estimate, so a few retransmissions could otherwise triple the hedge delay.
-            roundTrip.addSample(sampled ? sampleMillis : Math.min(sampleMillis, roundTrip.getMeanMillis()));
-            sampled = true;
+            roundTrip.addSample(sampleMillis, sampleMillis);
         }
         unansweredProbeCount = 0;
+    }
+
+    /** Called for a response that took {@code elapsedMillis}, of which the last relay used at most {@code timeoutMillis}. */
+    void recordResponse(long elapsedMillis, long timeoutMillis) {
+        roundTrip.addSample(elapsedMillis - timeoutMillis, elapsedMillis);
     }
 
     /** Probes a responsive tunnel, which has {@code interimHealth} until it answers: {@code UNVERIFIED} or {@code NEW}. */
@@ -197,9 +198,8 @@ final class TunnelMonitor {
                 + ANSWER_MARGIN_MILLIS;
     }
 
-    /** A late echo raises both the deviation and the backoff, so only the greater of them counts. */
     private long getRoundTripBoundMillis() {
-        return Math.max(roundTrip.getUpperBoundMillis(), roundTrip.getMeanMillis() + backoff.getMarginMillis());
+        return roundTrip.getMillis() + backoff.getMarginMillis();
     }
 
     private void sendProbe(boolean fullSize) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -53,6 +54,24 @@ class TunnelUpkeepTest {
         pool.getTunnels().forEach(tunnel -> fixture.getRelay(tunnel, 2).host.crashProcess());
 
         assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(3_000);
+    }
+
+    @Test
+    void roundTripFollowsTheRelaysWithinSecondsAndIgnoresSlowFloodfills() {
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fixture.floodfill.host.crashProcess();
+        Request request = Request.createSingle(
+                fixture.floodfill.contact,
+                fixture.createRequest().targets().get(0).payload(),
+                800);
+
+        for (long delayMillis : List.of(DELAY_MILLIS, 3 * DELAY_MILLIS)) {
+            fixture.network.setDelayMillis(delayMillis);
+            fixture.awaitResponse(tunnel, request);
+            fixture.awaitResponse(tunnel, request);
+
+            assertThat(tunnel.getRoundTripMillis()).isEqualTo(6 * delayMillis);
+        }
     }
 
     @Test
