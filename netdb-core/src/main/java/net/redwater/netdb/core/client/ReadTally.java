@@ -192,7 +192,10 @@ final class ReadTally {
 
     /** Provisional answers may lack a version that any other replica holds, so all that are not silent must answer (R7). */
     private boolean isExhaustive(ReplicaGroups groups, boolean timedOut) {
-        return timedOut || findMissingStates(groups).stream().allMatch(state -> state.isSilent(false));
+        List<ReplicaState> missing = findMissingStates(groups);
+        return timedOut
+                ? hasLiveRecord() || missing.stream().noneMatch(ReplicaState::isRefusing)
+                : missing.stream().allMatch(state -> state.isSilent(false));
     }
 
     boolean hasLiveRecord() {

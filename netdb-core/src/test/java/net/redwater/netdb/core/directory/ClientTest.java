@@ -169,6 +169,15 @@ class ClientTest {
     }
 
     @Test
+    void provisionalAnswersDoNotReportAbsenceWhileOtherReplicasRefuse() {
+        closest.subList(0, 5).forEach(router -> router.setIsolated(true));
+        RequestHandler refusal = request -> request.refuse(new DirectoryReply.NotReady().encode());
+        closest.subList(5, 8).forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, refusal));
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
     void answerStaysValidWhenItsReplicaRestarts() {
         fixture.publish(1);
         closest.get(7).host.crashProcess();
