@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
             ScenarioRunCommand.class,
             ScenarioSimulateCommand.class,
             ScenarioExploreCommand.class,
-            ScenarioBenchmarkCommand.class,
+            ScenarioBenchmarkFloodfillCommand.class,
             ScenarioBenchmarkInterfacesCommand.class,
             ScenarioBenchmarkMemoryCommand.class,
             ScenarioBenchmarkJoinCommand.class,

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
         name = "benchmark-floodfill",
         description =
                 "Measure the queries per second of a floodfill on one core, then offer it 3 and 10 times that. Needs Linux. Exits 1 on a wrong answer.")
-final class ScenarioBenchmarkCommand implements Callable<Integer> {
+final class ScenarioBenchmarkFloodfillCommand implements Callable<Integer> {
     @Option(
             names = "--cpu",
             paramLabel = "INDEX",
