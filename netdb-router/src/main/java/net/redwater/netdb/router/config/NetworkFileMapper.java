@@ -67,9 +67,7 @@ final class NetworkFileMapper {
                             + " (the longer record lifetime plus twice max_clock_skew), got "
                             + Durations.formatMillis(periodMillis));
         }
-        long spreadMillis = root.find("rotation_spread")
-                .map(value -> value.asDurationMillis(0, periodMillis))
-                .orElse(periodMillis);
+        long spreadMillis = root.getDurationMillis("rotation_spread", 0, periodMillis, periodMillis);
         return new EpochSchedule.Periodic(periodMillis, spreadMillis);
     }
 
@@ -114,9 +112,7 @@ final class NetworkFileMapper {
     }
 
     private static long getDurationMillis(TomlSection root, String key, long minMillis, long defaultMillis) {
-        return root.find(key)
-                .map(value -> value.asDurationMillis(minMillis, MAX_DURATION_MILLIS))
-                .orElse(defaultMillis);
+        return root.getDurationMillis(key, minMillis, MAX_DURATION_MILLIS, defaultMillis);
     }
 
     private static long parseNetworkId(String text) {

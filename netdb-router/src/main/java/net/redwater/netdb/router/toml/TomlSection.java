@@ -65,8 +65,10 @@ public final class TomlSection {
         return find(key).map(TomlValue::asBoolean).orElse(defaultValue);
     }
 
-    public long getDurationMillis(String key, long defaultMillis) {
-        return find(key).map(TomlValue::asDurationMillis).orElse(defaultMillis);
+    public long getDurationMillis(String key, long minMillis, long maxMillis, long defaultMillis) {
+        return find(key)
+                .map(value -> value.asDurationMillis(minMillis, maxMillis))
+                .orElse(defaultMillis);
     }
 
     public <E extends Enum<E>> E getEnum(String key, E defaultValue) {

@@ -28,7 +28,7 @@ class TomlFileTest {
     private static Settings mapSettings(TomlSection root) {
         return new Settings(
                 root.getInt("count", 1, 10, 3),
-                root.getSection("limits").getDurationMillis("timeout", 500),
+                root.getSection("limits").getDurationMillis("timeout", 0, Long.MAX_VALUE, 500),
                 root.getSection("limits").getEnum("unit", TimeUnit.DAYS),
                 root.getSections("event").stream()
                         .map(event -> event.get("percent").asDouble(0, 100))

@@ -69,9 +69,7 @@ public final class ScenarioFile {
     private static EpochSchedule.Periodic parseRotation(TomlSection section) {
         long periodMillis =
                 parseDuration(section, "rotation_period", SECOND_MILLIS, EpochSchedule.DEFAULT.periodMillis());
-        long spreadMillis = section.find("rotation_spread")
-                .map(value -> value.asDurationMillis(0, periodMillis))
-                .orElse(periodMillis);
+        long spreadMillis = section.getDurationMillis("rotation_spread", 0, periodMillis, periodMillis);
         return new EpochSchedule.Periodic(periodMillis, spreadMillis);
     }
 
@@ -94,9 +92,7 @@ public final class ScenarioFile {
     }
 
     private static long parseDuration(TomlSection section, String key, long minMillis, long defaultMillis) {
-        return section.find(key)
-                .map(value -> value.asDurationMillis(minMillis, MAX_DURATION_MILLIS))
-                .orElse(defaultMillis);
+        return section.getDurationMillis(key, minMillis, MAX_DURATION_MILLIS, defaultMillis);
     }
 
     private static Range parseRange(TomlSection section, String key, double lowerBound, double upperBound) {
