@@ -9,7 +9,8 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 
 /**
  * Replaces the public-key operations by insecure cheap ones, so that a test can run minutes of heartbeats. A wrong key
- * or a changed message still fails.
+ * or a changed message still fails. The simulator's {@code StandInCryptoSuite} is not usable here: the testbed
+ * depends on this module, and insecure primitives must not be part of the core's own jar.
  */
 final class FastCryptoSuite extends ForwardingCryptoSuite {
     FastCryptoSuite() {

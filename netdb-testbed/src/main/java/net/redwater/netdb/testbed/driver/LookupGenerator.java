@@ -19,35 +19,35 @@ final class LookupGenerator {
 
     private final RunContext context;
     private final Plan plan;
-    private final PlannedRouter router;
+    private final PlannedRouter planned;
     private final List<Fault> faults;
-    private final RouterMachine machine;
+    private final ScenarioRouter router;
     private final RunTimeline timeline;
     private final RandomGenerator random;
     private double nextLookupMillis;
 
-    LookupGenerator(RunContext context, PlannedRouter router, RouterMachine machine, RunTimeline timeline) {
+    LookupGenerator(RunContext context, PlannedRouter planned, ScenarioRouter router, RunTimeline timeline) {
         this.context = context;
+        this.planned = planned;
         this.router = router;
-        this.machine = machine;
         this.timeline = timeline;
         plan = context.plan;
-        faults = plan.getFaults(router.index());
-        random = RandomStream.LOOKUPS.createGenerator(plan.getScenario(), router.index());
+        faults = plan.getFaults(planned.index());
+        random = RandomStream.LOOKUPS.createGenerator(plan.getScenario(), planned.index());
         nextLookupMillis = (double) timeline.toScenarioMillis(
-                Math.max(timeline.getWarmupStartMicros(), machine.getHost().getTimeMicros()));
+                Math.max(timeline.getWarmupStartMicros(), router.getHost().getTimeMicros()));
     }
 
     /** Starts the lookups that are overdue, since a timer for each would make a lagging host fall further behind. */
     void scheduleNextLookup() {
-        long nowMillis = timeline.toScenarioMillis(machine.getHost().getTimeMicros());
+        long nowMillis = timeline.toScenarioMillis(router.getHost().getTimeMicros());
         while (true) {
             long millis = drawStartMillis();
             if (millis >= plan.getScenario().durationMillis()) {
                 return;
             }
             if (millis >= nowMillis) {
-                machine.getHost().scheduleAt(timeline.toMicros(millis), () -> {
+                router.getHost().scheduleAt(timeline.toMicros(millis), () -> {
                     handleArrival(millis);
                     scheduleNextLookup();
                 });
@@ -81,9 +81,9 @@ final class LookupGenerator {
     }
 
     private void startLookup(KeyId key, long millis) {
-        RouterMachine.Instance instance = machine.findActiveInstance();
-        if (instance != null && Workload.isLookupSource(router, faults, millis)) {
-            Consumer<OperationResult> callback = machine.getRecorder().beginLookup(key, timeline.toMicros(millis));
+        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
+        if (instance != null && Workload.isLookupSource(planned, faults, millis)) {
+            Consumer<OperationResult> callback = router.getRecorder().beginLookup(key, timeline.toMicros(millis));
             instance.client().lookup(resolveTarget(key), callback.andThen(context.lookupCounts::countResult));
         }
     }

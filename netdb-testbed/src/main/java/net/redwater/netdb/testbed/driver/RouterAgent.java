@@ -19,37 +19,37 @@ final class RouterAgent {
     private static final long FINAL_SNAPSHOT_LEAD_MICROS = 500_000;
 
     private final RunContext context;
-    private final PlannedRouter router;
+    private final PlannedRouter planned;
     private final RouterHost host;
     private final List<Fault> faults;
-    private final RouterMachine machine;
+    private final ScenarioRouter router;
     private final List<ServiceAgent> services;
 
-    RouterAgent(RunContext context, PlannedRouter router, RouterHost host) {
+    RouterAgent(RunContext context, PlannedRouter planned, RouterHost host) {
         this.context = context;
-        this.router = router;
+        this.planned = planned;
         this.host = host;
-        faults = context.plan.getFaults(router.index());
-        machine = new RouterMachine(context, router, host);
-        services = Arrays.stream(context.plan.getHostedServices(router.index()))
-                .mapToObj(serviceIndex -> new ServiceAgent(context, machine, serviceIndex))
+        faults = context.plan.getFaults(planned.index());
+        router = new ScenarioRouter(context, planned, host);
+        services = Arrays.stream(context.plan.getHostedServices(planned.index()))
+                .mapToObj(serviceIndex -> new ServiceAgent(context, router, serviceIndex))
                 .toList();
     }
 
     /** Called by the driver's thread. Everything else runs on the router's. */
     void start() {
-        host.start(machine::handleDatagram, this::scheduleRun);
+        host.start(router.getMachine()::handleDatagram, this::scheduleRun);
     }
 
     Metrics getMetrics() {
-        return machine.getMetrics();
+        return router.getMachine().getMetrics();
     }
 
     private void scheduleRun() {
         SetupSchedule setup = context.plan.getSetup();
-        boolean initial = router.origin() == PlannedRouter.Origin.INITIAL;
-        long timeMicros = Plan.START_MICROS + (initial ? setup.getRouterStartMillis(router.index()) * 1000 : 0);
-        if (initial && !router.isFloodfill()) {
+        boolean initial = planned.origin() == PlannedRouter.Origin.INITIAL;
+        long timeMicros = Plan.START_MICROS + (initial ? setup.getRouterStartMillis(planned.index()) * 1000 : 0);
+        if (initial && !planned.isFloodfill()) {
             SetupPacer.scheduleStep(setup, host, timeMicros, this::beginRun);
         } else {
             host.scheduleAt(timeMicros, this::beginRun);
@@ -63,8 +63,8 @@ final class RouterAgent {
                 timeline == null ? PlannedRouter.DURING_SETUP : timeline.toScenarioMillis(host.getTimeMicros());
         if (timeline != null
                 && host.getTimeMicros() > timeline.getWarmupStartMicros()
-                && beginMillis > router.joinMillis()) {
-            machine.markRestarted();
+                && beginMillis > planned.joinMillis()) {
+            router.markRestarted();
         }
         applyTransition(beginMillis);
         services.forEach(ServiceAgent::start);
@@ -81,36 +81,36 @@ final class RouterAgent {
             host.scheduleAt(timeline.getWarmupStartMicros(), this::createBackups);
         }
         LongStream.concat(
-                        Arrays.stream(context.plan.getTransitionTimes(router.index())),
+                        Arrays.stream(context.plan.getTransitionTimes(planned.index())),
                         context.plan.getAgedSybils().keySet().stream().mapToLong(Long::longValue))
                 .filter(millis -> millis > beginMillis)
                 .distinct()
                 .forEach(millis -> host.scheduleAt(timeline.toMicros(millis), () -> applyTransition(millis)));
-        if (router.isFloodfill()) {
+        if (planned.isFloodfill()) {
             // Staggered, so that the snapshots of a host do not show up as a latency spike.
             int floodfillCount = context.plan.getInitialTable().size();
-            long offsetMicros = SNAPSHOT_INTERVAL_MICROS * (router.index() % floodfillCount) / floodfillCount;
+            long offsetMicros = SNAPSHOT_INTERVAL_MICROS * (planned.index() % floodfillCount) / floodfillCount;
             scheduleSnapshots(Math.max(host.getTimeMicros(), timeline.getWarmupStartMicros()) + offsetMicros);
             host.scheduleAt(timeline.getRunEndMicros() - FINAL_SNAPSHOT_LEAD_MICROS, this::recordSnapshot);
         }
         services.forEach(service -> service.applyTimeline(timeline));
-        new LookupGenerator(context, router, machine, timeline).scheduleNextLookup();
+        new LookupGenerator(context, planned, router, timeline).scheduleNextLookup();
     }
 
     private void applyTransition(long millis) {
-        if (millis < router.joinMillis()) {
+        if (millis < planned.joinMillis()) {
             return;
         }
-        machine.applyState(FaultState.compute(faults, millis));
+        router.applyState(FaultState.compute(faults, millis));
         // An aged Sybil starts from the initial table, which also lacks the Sybils that arrived before it.
-        boolean needsEarlierSybils = millis == router.joinMillis() && router.isEstablishedOnArrival();
+        boolean needsEarlierSybils = millis == planned.joinMillis() && planned.isEstablishedOnArrival();
         context.plan
                 .getAgedSybils()
                 .subMap(needsEarlierSybils ? PlannedRouter.DURING_SETUP : millis, millis + 1)
                 .values()
-                .forEach(machine::importFloodfills);
+                .forEach(router::importFloodfills);
         services.forEach(ServiceAgent::resumePublishing);
-        if (router.isFloodfill()) {
+        if (planned.isFloodfill()) {
             // After a crash, this shows what the disk has lost before the catch-up repairs it.
             recordSnapshot();
         }
@@ -134,9 +134,9 @@ final class RouterAgent {
     }
 
     private void recordSnapshot() {
-        RouterMachine.Instance instance = machine.findActiveInstance();
+        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
         if (instance != null) {
-            machine.getRecorder().recordSnapshot(instance.node().getStoredRecords());
+            router.getRecorder().recordSnapshot(instance.node().getStoredRecords());
         }
     }
 }

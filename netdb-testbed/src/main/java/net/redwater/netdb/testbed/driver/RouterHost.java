@@ -30,10 +30,8 @@ public interface RouterHost {
     /** Runs {@code task} at {@code timeMicros}, or soon if that has passed, and never before this call returns. */
     Cancellable scheduleAt(long timeMicros, Runnable task);
 
-    /** Returns how late timers have recently run. That is 0 in virtual time. */
-    default long getLagMillis() {
-        return 0;
-    }
+    /** Returns how late timers have recently run. */
+    long getLagMillis();
 
     RandomGenerator getRandom();
 

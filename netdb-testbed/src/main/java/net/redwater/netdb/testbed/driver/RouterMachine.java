@@ -1,127 +1,117 @@
 package net.redwater.netdb.testbed.driver;
 
-import java.util.List;
+import java.util.function.Consumer;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
-import net.redwater.netdb.core.presence.FloodfillMode;
-import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.RouterIdentity;
-import net.redwater.netdb.core.routing.Floodfill;
-import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.testbed.history.RouterRecorder;
+import net.redwater.netdb.testbed.history.NodeObserver;
 import net.redwater.netdb.testbed.hostile.Misbehavior;
+import net.redwater.netdb.testbed.network.AddressTable;
 import net.redwater.netdb.testbed.network.RouterLink;
-import net.redwater.netdb.testbed.plan.Fault;
-import net.redwater.netdb.testbed.plan.Plan;
-import net.redwater.netdb.testbed.plan.PlannedRouter;
-import net.redwater.netdb.testbed.plan.RandomStream;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and kills one router's node, and connects it to its host through the link model and the recorder. */
-final class RouterMachine {
+/**
+ * Starts and kills one router's node, and connects it to its host through the link model. Scenarios and hand-written
+ * tests share it, so that a fault has the same effect in both.
+ */
+public final class RouterMachine {
+    /** The inputs of one start. {@code clockOffsetMillis} is the router's wall clock minus true time. */
+    public record StartSettings(
+            NetworkDefinition network,
+            RouterIdentity identity,
+            NodeOptions options,
+            long clockOffsetMillis,
+            int diskIndex) {}
+
     /** One run of the router, from a start to a crash. */
-    record Instance(VirtualProcess process, RouterNode node, DirectoryClient client) {}
+    public record Instance(VirtualProcess process, RouterNode node, DirectoryClient client) {}
 
-    private static final String CLIENT_IDENTITY_NAME = "load";
+    private static final String CLIENT_IDENTITY_NAME = "default";
 
-    private final RunContext context;
-    private final PlannedRouter router;
+    private final int routerIndex;
     private final RouterHost host;
     private final RouterLink link;
-    private final RouterRecorder recorder;
-    private final Metrics metrics = new Metrics();
+    private final AddressTable addresses;
+    private final NodeCustomizer customizer;
+    private final NodeObserver observer;
     private final @Nullable Misbehavior misbehavior;
+    private final Metrics metrics = new Metrics();
     private @Nullable Instance instance;
-    private boolean needsTable;
 
-    RouterMachine(RunContext context, PlannedRouter router, RouterHost host) {
-        this.context = context;
-        this.router = router;
+    /** Creates a machine whose router is stopped. {@code misbehavior} is null for a router that is always honest. */
+    public RouterMachine(
+            int routerIndex,
+            RouterHost host,
+            RouterLink link,
+            AddressTable addresses,
+            NodeCustomizer customizer,
+            NodeObserver observer,
+            @Nullable Misbehavior misbehavior) {
+        this.routerIndex = routerIndex;
         this.host = host;
-        int index = router.index();
-        link = context.linkModel.createLink(index, router.isFirewalled(), router.uplinkBytesPerSecond());
-        recorder = context.history.createRecorder(index, host::getTimeMicros);
-        misbehavior = context.plan.getFaults(index).stream().anyMatch(Fault::isHostile)
-                ? new Misbehavior(RandomStream.MISBEHAVIOR
-                        .createGenerator(context.plan.getScenario(), index)
-                        .nextLong())
-                : null;
-        needsTable = router.origin() == PlannedRouter.Origin.INITIAL || router.isEstablishedOnArrival();
-    }
-
-    RouterHost getHost() {
-        return host;
-    }
-
-    RouterRecorder getRecorder() {
-        return recorder;
+        this.link = link;
+        this.addresses = addresses;
+        this.customizer = customizer;
+        this.observer = observer;
+        this.misbehavior = misbehavior;
     }
 
     /** Returns the counters of all of the router's runs together. */
-    Metrics getMetrics() {
+    public Metrics getMetrics() {
         return metrics;
     }
 
-    /** Returns the current instance, or null if the router is down or paused. */
-    @Nullable
-    Instance findActiveInstance() {
+    /** Returns the current instance, or null if the router is stopped. */
+    public @Nullable Instance findInstance() {
+        return instance;
+    }
+
+    /** Returns the current instance, or null if the router is stopped or paused. */
+    public @Nullable Instance findActiveInstance() {
         return instance == null || instance.process().isPaused() ? null : instance;
     }
 
-    /** Declares that an earlier host process has run this router, so that it starts from its disk and the seeds. */
-    void markRestarted() {
-        needsTable = false;
+    /** Starts a node, after killing a running one. {@code initializer} receives the node before it starts. */
+    public Instance startInstance(StartSettings settings, Consumer<RouterNode> initializer) {
+        killInstance();
+        VirtualProcess process = new VirtualProcess(host, settings.clockOffsetMillis());
+        Environment environment = createEnvironment(process, settings.diskIndex());
+        RouterNode node = new RouterNode(
+                environment,
+                settings.network(),
+                settings.identity(),
+                customizer.customizeOptions(settings.options()),
+                createInterceptors(environment, settings));
+        initializer.accept(node);
+        node.start();
+        instance = new Instance(process, node, node.createClient(CLIENT_IDENTITY_NAME));
+        return instance;
     }
 
-    void applyState(FaultState state) {
-        if (misbehavior != null) {
-            misbehavior.setFloodfillMode(state.floodfillMode());
-            misbehavior.setRelayMode(state.relayMode());
-        }
-        if (!state.crashed()) {
-            if (instance == null) {
-                instance = startInstance(state.diskIndex());
-            }
-            instance.process().setPaused(state.paused());
-        } else {
-            killInstance();
-        }
-    }
-
-    /** The node is not told to stop: a crash gives it no chance to. */
-    private void killInstance() {
+    /** Crashes the router, if it is running. The node is not notified, and its unsynced writes are lost. */
+    public void killInstance() {
         if (instance != null) {
             instance.process().kill();
             instance = null;
             host.discardUnsyncedWrites();
-            recorder.recordStop();
+            observer.recordStop();
         }
     }
 
-    /** Admits floodfills without probation. A router that is down learns of them from its peers when it returns. */
-    void importFloodfills(List<Floodfill> floodfills) {
-        Instance current = instance;
-        if (current != null) {
-            // In the past on every clock, and equal on all routers: a new router adopts only entries with a majority.
-            long activationMillis =
-                    Plan.START_MILLIS - context.plan.getScenario().network().clockSkewMillis();
-            current.process()
-                    .runTask(() -> current.node().getMembership().importFloodfills(floodfills, activationMillis));
-        }
-    }
-
-    void handleDatagram(int sourceIndex, byte[] datagram) {
+    /** The {@link RouterHost.DatagramReceiver} of this machine. */
+    public void handleDatagram(int sourceIndex, byte[] datagram) {
         Instance current = instance;
         if (current == null || !link.acceptsFrom(sourceIndex, host.getTimeMicros())) {
             return;
         }
-        Endpoint source = context.plan.getEndpoint(sourceIndex);
+        Endpoint source = addresses.getEndpoint(sourceIndex);
         current.process().deliverDatagram(() -> {
             if (misbehavior == null) {
                 passToNode(current.node(), source, datagram);
@@ -133,13 +123,13 @@ final class RouterMachine {
     }
 
     private void passToNode(RouterNode node, Endpoint source, byte[] datagram) {
-        recorder.recordReceived(source, datagram);
+        observer.recordReceived(source, datagram);
         node.handleDatagram(source, datagram);
     }
 
-    /** Only the scenario's own routers can be reached, whatever address a hostile router may have supplied. */
+    /** Only the run's own routers can be reached, whatever address a hostile router may have supplied. */
     private void sendDatagram(Endpoint destination, byte[] datagram) {
-        int destinationIndex = context.plan.findRouterIndex(destination);
+        int destinationIndex = addresses.findRouterIndex(destination);
         if (destinationIndex < 0) {
             return;
         }
@@ -149,47 +139,22 @@ final class RouterMachine {
         }
     }
 
-    private Instance startInstance(int diskIndex) {
-        Plan plan = context.plan;
-        int index = router.index();
-        VirtualProcess process = new VirtualProcess(host, router.clockOffsetMillis());
+    private Environment createEnvironment(VirtualProcess process, int diskIndex) {
         Storage storage = process.mountDisk(host.openDisk(diskIndex));
         Environment environment = new Environment(
                 process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics);
         if (misbehavior != null) {
             environment = misbehavior.decorateEnvironment(environment);
         }
-        environment = context.customizer.customizeEnvironment(index, recorder.observe(environment));
-        Interceptors interceptors = context.customizer.createInterceptors(index, environment);
-        RouterIdentity identity = plan.deriveRouterIdentity(index);
-        if (misbehavior != null) {
-            interceptors = misbehavior.decorateInterceptors(
-                    environment, plan.getNetwork().parameters(), identity, interceptors);
-        }
-        RouterNode node = new RouterNode(
-                environment,
-                plan.getNetwork(),
-                identity,
-                context.customizer.customizeOptions(createOptions()),
-                recorder.observe(interceptors));
-        // After a restart the router has only its disk and the seeds, as in production.
-        if (needsTable) {
-            needsTable = false;
-            FloodfillTable table = plan.deriveKnownTable(index);
-            node.getMembership()
-                    .importTable(table, table.size() == plan.getInitialTable().size());
-        }
-        node.start();
-        return new Instance(process, node, node.createClient(CLIENT_IDENTITY_NAME));
+        return customizer.customizeEnvironment(routerIndex, observer.observeEnvironment(environment));
     }
 
-    private NodeOptions createOptions() {
-        return new NodeOptions(
-                context.plan.getEndpoint(router.index()),
-                router.isFirewalled() ? Reachability.FIREWALLED : Reachability.PUBLIC,
-                router.isFloodfill() ? FloodfillMode.ON : FloodfillMode.OFF,
-                router.uplinkBytesPerSecond() > 0 ? router.uplinkBytesPerSecond() : NodeOptions.UNLIMITED_BANDWIDTH,
-                NodeOptions.DEFAULT_MAX_RECORD_COUNT,
-                context.membershipCache);
+    private Interceptors createInterceptors(Environment environment, StartSettings settings) {
+        Interceptors interceptors = customizer.createInterceptors(routerIndex, environment);
+        if (misbehavior != null) {
+            interceptors = misbehavior.decorateInterceptors(
+                    environment, settings.network().parameters(), settings.identity(), interceptors);
+        }
+        return observer.observeInterceptors(interceptors);
     }
 }

@@ -19,7 +19,7 @@ final class ServiceAgent {
     private static final long MAX_BACKOFF_MILLIS = 16_000;
 
     private final RunContext context;
-    private final RouterMachine machine;
+    private final ScenarioRouter router;
     private final RouterHost host;
     private final LoadSettings load;
     private final int serviceIndex;
@@ -44,11 +44,11 @@ final class ServiceAgent {
 
     private boolean awaitingSave;
 
-    ServiceAgent(RunContext context, RouterMachine machine, int serviceIndex) {
+    ServiceAgent(RunContext context, ScenarioRouter router, int serviceIndex) {
         this.context = context;
-        this.machine = machine;
+        this.router = router;
         this.serviceIndex = serviceIndex;
-        host = machine.getHost();
+        host = router.getHost();
         load = context.plan.getScenario().load();
         scheduleRandom = RandomStream.PUBLISHES.createGenerator(context.plan.getScenario(), serviceIndex);
         attemptRandom = scheduleRandom.split();
@@ -83,7 +83,7 @@ final class ServiceAgent {
 
     /** Makes up for a publish that was missed during a fault, or that a crash has interrupted. */
     void resumePublishing() {
-        RouterMachine.Instance instance = machine.findActiveInstance();
+        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
         if (instance != null && (overdue || (awaitingSave && !instance.equals(publisherInstance)))) {
             publishRecord(host.getTimeMicros());
         }
@@ -121,7 +121,7 @@ final class ServiceAgent {
 
     private void publishRecord(long scheduledMicros) {
         retryTimer.cancel();
-        RouterMachine.Instance instance = machine.findActiveInstance();
+        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
         boolean due = isPublishingAt(scheduledMicros);
         overdue = due && instance == null;
         if (!due || instance == null) {
@@ -132,7 +132,7 @@ final class ServiceAgent {
         Publisher currentPublisher = getPublisher(instance);
         ServiceRecord body = ServiceRecords.generateRecord(
                 attemptRandom, recordBytes, instance.process().getWallTimeMillis() + load.getServiceLifetimeMillis());
-        machine.getRecorder()
+        router.getRecorder()
                 .recordPublish(
                         KeyId.ofService(serviceIndex),
                         scheduledMicros,

@@ -4,7 +4,7 @@ import net.redwater.netdb.testbed.plan.SetupSchedule;
 
 /**
  * Slows the setup down while the host is overloaded. Starting more routers then would time out the running ones, whose
- * retries add to the load. Timers are never late in the simulator, so this affects real sockets only.
+ * retries add to the load. In the simulator, timers are late only under a processor model.
  */
 final class SetupPacer {
     private static final long MAX_LATENESS_MICROS = 20_000;

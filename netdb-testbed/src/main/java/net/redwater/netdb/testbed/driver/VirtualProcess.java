@@ -21,7 +21,7 @@ public final class VirtualProcess implements Clock, Scheduler {
     private int bufferedDatagramCount;
     private boolean killed;
 
-    public VirtualProcess(RouterHost host, long clockOffsetMillis) {
+    VirtualProcess(RouterHost host, long clockOffsetMillis) {
         this.host = host;
         this.clockOffsetMillis = clockOffsetMillis;
     }
@@ -50,7 +50,7 @@ public final class VirtualProcess implements Clock, Scheduler {
     }
 
     /** Returns {@code disk} with callbacks that wait while the process is paused, and never run after it is killed. */
-    public Storage mountDisk(Storage disk) {
+    Storage mountDisk(Storage disk) {
         return new ForwardingStorage(disk) {
 
             @Override
@@ -70,7 +70,7 @@ public final class VirtualProcess implements Clock, Scheduler {
     }
 
     /** Like {@link #runTask}, but drops the datagram if the socket buffer of a paused process is full. */
-    public void deliverDatagram(Runnable handler) {
+    void deliverDatagram(Runnable handler) {
         if (!isPaused() || bufferedDatagramCount++ < MAX_BUFFERED_DATAGRAM_COUNT) {
             runTask(handler);
         }
@@ -91,7 +91,7 @@ public final class VirtualProcess implements Clock, Scheduler {
         }
     }
 
-    public void kill() {
+    void kill() {
         killed = true;
         suspendedTasks = null;
     }

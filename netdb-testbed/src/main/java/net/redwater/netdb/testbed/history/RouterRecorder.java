@@ -20,7 +20,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 
 /** The history of one router, kept across its restarts. Only the router's thread may record. */
-public final class RouterRecorder {
+public final class RouterRecorder implements NodeObserver {
     /** Bounds the memory for the reasons of failures, of which a collapsing network has millions. */
     private static final int MAX_MESSAGE_COUNT = 16;
 
@@ -48,7 +48,8 @@ public final class RouterRecorder {
     }
 
     /** Returns the environment to give the router: the same, with its datagrams and ephemeral keys observed. */
-    public Environment observe(Environment environment) {
+    @Override
+    public Environment observeEnvironment(Environment environment) {
         wallClockMillis = environment.clock()::getWallTimeMillis;
         Transport transport = (destination, datagram) -> {
             trafficMonitor.handleSent(destination, datagram);
@@ -61,7 +62,8 @@ public final class RouterRecorder {
     }
 
     /** Returns the interceptors to give the router: the same, inside those that observe its requests. */
-    public Interceptors observe(Interceptors interceptors) {
+    @Override
+    public Interceptors observeInterceptors(Interceptors interceptors) {
         return new Interceptors() {
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
@@ -87,7 +89,7 @@ public final class RouterRecorder {
         };
     }
 
-    /** Records a datagram immediately before the router handles it. */
+    @Override
     public void recordReceived(Endpoint source, byte[] datagram) {
         trafficMonitor.handleReceived(source, datagram);
         anonymityMonitor.handleReceived(datagram);
@@ -121,6 +123,7 @@ public final class RouterRecorder {
     }
 
     /** Records that the router has crashed or quit, which abandons its pending operations. */
+    @Override
     public void recordStop() {
         endPendingOperations(Outcome.ABANDONED);
     }

@@ -26,6 +26,7 @@ import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testbed.network.AddressTable;
 import net.redwater.netdb.testbed.scenario.Interval;
 import net.redwater.netdb.testbed.scenario.Role;
 import net.redwater.netdb.testbed.scenario.Scenario;
@@ -33,7 +34,7 @@ import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 import net.redwater.netdb.testbed.scenario.Selection;
 
 /** Everything about a run that follows from its scenario. Thread-safe. A service's index is its popularity rank - 1. */
-public final class Plan {
+public final class Plan implements AddressTable {
     /**
      * The Unix time that true clocks show when any run starts, also on real sockets. Routing keys depend on the date,
      * so with real dates a seed would not determine who is closest to a service.
@@ -169,11 +170,12 @@ public final class Plan {
         return Contact.of(deriveRouterIdentity(routerIndex), getEndpoint(routerIndex));
     }
 
+    @Override
     public Endpoint getEndpoint(int routerIndex) {
         return endpoints.get(routerIndex);
     }
 
-    /** Returns the index of the router at {@code endpoint}, or -1. */
+    @Override
     public int findRouterIndex(Endpoint endpoint) {
         return routerIndexes.getOrDefault(endpoint, -1);
     }

@@ -35,10 +35,10 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.network.AddressTable;
 import net.redwater.netdb.testbed.network.LinkModel;
 import net.redwater.netdb.testbed.network.Partition;
 import net.redwater.netdb.testbed.plan.Plan;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A network of production routers for hand-written whole-system tests. It runs on the caller's thread, and time advances
@@ -60,6 +60,7 @@ public final class SimulatedNetwork {
 
     final LinkModel linkModel;
     final NodeCustomizer customizer;
+    final AddressTable addresses = new Addresses();
     private final MembershipCache membershipCache = new MembershipCache();
 
     private final RandomGenerator random;
@@ -163,7 +164,7 @@ public final class SimulatedNetwork {
     public List<SimulatedRouter> resolveContacts(List<Contact> contacts) {
         return contacts.stream()
                 .map(contact -> Objects.requireNonNull(
-                        findRouter(contact.endpoint()), () -> "no router at " + contact.endpoint()))
+                        routersByEndpoint.get(contact.endpoint()), () -> "no router at " + contact.endpoint()))
                 .toList();
     }
 
@@ -214,11 +215,6 @@ public final class SimulatedNetwork {
         return results.get(0);
     }
 
-    @Nullable
-    SimulatedRouter findRouter(Endpoint endpoint) {
-        return routersByEndpoint.get(endpoint);
-    }
-
     private Stream<String> findProblems() {
         return routers.stream()
                 .filter(SimulatedRouter::isActive)
@@ -230,5 +226,18 @@ public final class SimulatedNetwork {
         byte[] seed = new byte[Identity.SEED_BYTES];
         random.nextBytes(seed);
         return seed;
+    }
+
+    private final class Addresses implements AddressTable {
+        @Override
+        public Endpoint getEndpoint(int routerIndex) {
+            return SimulatedHost.getEndpoint(routerIndex);
+        }
+
+        @Override
+        public int findRouterIndex(Endpoint endpoint) {
+            SimulatedRouter router = routersByEndpoint.get(endpoint);
+            return router == null ? -1 : router.getIndex();
+        }
     }
 }

@@ -6,7 +6,6 @@ import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
-import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.presence.Reachability;
@@ -17,34 +16,26 @@ import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.NetworkDefinition;
-import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
-import net.redwater.netdb.core.runtime.Storage;
-import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.RouterHost;
-import net.redwater.netdb.testbed.driver.VirtualProcess;
+import net.redwater.netdb.testbed.driver.RouterMachine;
+import net.redwater.netdb.testbed.history.NodeObserver;
 import net.redwater.netdb.testbed.hostile.Misbehavior;
 import net.redwater.netdb.testbed.network.RouterLink;
-import org.jspecify.annotations.Nullable;
 
 /** One router of a {@link SimulatedNetwork}. Its identity, address and disk outlive its crashes. */
 public final class SimulatedRouter {
-    /** The state from one start to the next crash. */
-    private record Instance(
-            VirtualProcess process, RouterNode node, DirectoryClient client, Map<RecordKey, Publisher> publishers) {}
-
     private final SimulatedNetwork network;
     private final int index;
     private final RouterHost host;
     private final RouterIdentity identity;
-    private final RouterLink link;
     private final Misbehavior misbehavior;
-    private final Metrics metrics = new Metrics();
+    private final RouterMachine machine;
+    private final Map<RecordKey, Publisher> publishers = new HashMap<>();
     private NodeOptions options;
     private long clockOffsetMillis;
     private int diskIndex;
     private int diskCount = 1;
-    private @Nullable Instance instance;
 
     SimulatedRouter(
             SimulatedNetwork network, int index, RouterHost host, RouterIdentity identity, NodeOptions options) {
@@ -53,9 +44,11 @@ public final class SimulatedRouter {
         this.host = host;
         this.identity = identity;
         this.options = options;
-        link = network.linkModel.createLink(index, options.reachability() == Reachability.FIREWALLED, 0);
+        RouterLink link = network.linkModel.createLink(index, options.reachability() == Reachability.FIREWALLED, 0);
         misbehavior = new Misbehavior(host.getRandom().nextLong());
-        host.start(this::handleDatagram, () -> {});
+        machine = new RouterMachine(
+                index, host, link, network.addresses, network.customizer, NodeObserver.NONE, misbehavior);
+        host.start(machine::handleDatagram, () -> {});
     }
 
     public int getIndex() {
@@ -87,12 +80,12 @@ public final class SimulatedRouter {
 
     /** Returns the counters of all of the router's runs together. */
     public Metrics getMetrics() {
-        return metrics;
+        return machine.getMetrics();
     }
 
     /** Returns whether the router is started and not paused. */
     public boolean isActive() {
-        return instance != null && !instance.process().isPaused();
+        return machine.findActiveInstance() != null;
     }
 
     /** Sets the wall clock minus true time, from the next {@link #start} on. */
@@ -112,30 +105,15 @@ public final class SimulatedRouter {
 
     /** Like {@link #start()}, with {@code definition} as the network file of this router. */
     public void start(NetworkDefinition definition) {
-        crash();
-        VirtualProcess process = new VirtualProcess(host, clockOffsetMillis);
-        Storage storage = process.mountDisk(host.openDisk(diskIndex));
-        Environment environment = network.customizer.customizeEnvironment(
-                index,
-                misbehavior.decorateEnvironment(new Environment(
-                        process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics)));
-        Interceptors interceptors = misbehavior.decorateInterceptors(
-                environment,
-                network.getDefinition().parameters(),
-                identity,
-                network.customizer.createInterceptors(index, environment));
-        RouterNode node = new RouterNode(environment, definition, identity, options, interceptors);
-        node.start();
-        instance = new Instance(process, node, node.createClient("default"), new HashMap<>());
+        publishers.clear();
+        machine.startInstance(
+                new RouterMachine.StartSettings(definition, identity, options, clockOffsetMillis, diskIndex),
+                node -> {});
     }
 
     /** Stops the router, losing its memory and its unsynced writes. */
     public void crash() {
-        if (instance != null) {
-            instance.process().kill();
-            instance = null;
-            host.discardUnsyncedWrites();
-        }
+        machine.killInstance();
     }
 
     /** Suspends or resumes timers, storage callbacks and datagram delivery. Clocks keep running. */
@@ -163,9 +141,8 @@ public final class SimulatedRouter {
 
     /** Returns the node's publisher of {@code service}, which is created on first use after each start. */
     public Publisher getPublisher(ServiceIdentity service) {
-        return getInstance()
-                .publishers()
-                .computeIfAbsent(service.address().getKey(), unused -> getNode().createPublisher(service));
+        RouterNode node = getNode();
+        return publishers.computeIfAbsent(service.address().getKey(), unused -> node.createPublisher(service));
     }
 
     /** Returns the client identity that {@link #lookup} uses. */
@@ -188,30 +165,11 @@ public final class SimulatedRouter {
         return "router " + index;
     }
 
-    private Instance getInstance() {
+    private RouterMachine.Instance getInstance() {
+        RouterMachine.Instance instance = machine.findInstance();
         if (instance == null) {
             throw new IllegalStateException(this + " is stopped");
         }
         return instance;
-    }
-
-    private void sendDatagram(Endpoint destination, byte[] datagram) {
-        SimulatedRouter peer = network.findRouter(destination);
-        if (peer != null) {
-            long delayMicros = link.transmit(peer.index, datagram.length, host.getTimeMicros());
-            if (delayMicros != RouterLink.DROPPED) {
-                host.send(peer.index, datagram, delayMicros);
-            }
-        }
-    }
-
-    private void handleDatagram(int sourceIndex, byte[] datagram) {
-        Instance current = instance;
-        if (current != null && link.acceptsFrom(sourceIndex, host.getTimeMicros())) {
-            Endpoint source = SimulatedHost.getEndpoint(sourceIndex);
-            current.process()
-                    .deliverDatagram(
-                            () -> misbehavior.filterDatagram(source, datagram, current.node()::handleDatagram));
-        }
     }
 }
