@@ -70,6 +70,9 @@ The first version of the rule for cut-off readers demanded too much (seeds 2310,
 during an unconfirmed save, and restarted inside a later partition. To their side, that run is the same as one without the
 save, in which it must return the older version. Such a save now counts as made on the other side.
 
+New replicas that are never faulty exposed a second error: with 2 of 4 floodfills down, nobody admits a candidate (R15), yet
+the checker counted 5 of them among the closest. Their admission now stays uncertain until that outage has ended.
+
 Seeds 1 to 500 on the routers of `43cc509`, with all changes together:
 
 | Checker | Failing seeds |

@@ -17,12 +17,16 @@ record AdmissionDelay(long probationMicros, long clockDifferenceMicros) {
 
     /** Bounds the admission of a floodfill that starts at {@code startMicros}, and may start over after each interruption. */
     Period boundAdmission(long startMicros, List<Period> interruptions) {
-        long delayMicros = Math.max(probationMicros, MIN_DELAY_MICROS);
         return new Period(
-                startMicros + delayMicros - clockDifferenceMicros,
-                Period.findEndOfWait(
-                        startMicros + FaultInterval.RECOVERY_MICROS,
-                        delayMicros + SLOT_MICROS + clockDifferenceMicros,
-                        interruptions));
+                startMicros + getNominalMicros() - clockDifferenceMicros,
+                Period.findEndOfWait(startMicros + FaultInterval.RECOVERY_MICROS, getMaxMicros(), interruptions));
+    }
+
+    long getMaxMicros() {
+        return getNominalMicros() + SLOT_MICROS + clockDifferenceMicros;
+    }
+
+    private long getNominalMicros() {
+        return Math.max(probationMicros, MIN_DELAY_MICROS);
     }
 }

@@ -26,7 +26,8 @@ final class GroundTruth {
         this.reachability = reachability;
         RemovalEstimator estimator = new RemovalEstimator(routers, readmissionDelay);
         this.routers = routers.stream()
-                .map(router -> router.withRemovals(estimator.estimateRemovals(router)))
+                .map(router -> router.withAdmission(estimator.estimateAdmission(router))
+                        .withRemovals(estimator.estimateRemovals(router)))
                 .toList();
         this.keySpace = keySpace;
         floodfills = new FloodfillTrie(this.routers);

@@ -35,6 +35,17 @@ final class RemovalEstimator {
         }
     }
 
+    /** Nobody lists a candidate while half of the floodfills are silent (R15), so it may have to announce itself again. */
+    Period estimateAdmission(RouterTimeline router) {
+        Period planned = router.admission();
+        long waitMicros = readmissionDelay.getMaxMicros();
+        return planned.fromMicros() == planned.untilMicros()
+                ? planned
+                : new Period(
+                        planned.fromMicros(),
+                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, majorityOutages));
+    }
+
     Removals estimateRemovals(RouterTimeline router) {
         List<Period> possible = new ArrayList<>();
         List<Period> certain = new ArrayList<>();

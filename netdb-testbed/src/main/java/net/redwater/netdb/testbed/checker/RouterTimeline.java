@@ -14,6 +14,10 @@ record RouterTimeline(int index, long position, Period admission, List<FaultInte
         this(index, position, admission, faults, Removals.NONE);
     }
 
+    RouterTimeline withAdmission(Period newAdmission) {
+        return new RouterTimeline(index, position, newAdmission, faults, removals);
+    }
+
     RouterTimeline withRemovals(Removals newRemovals) {
         return new RouterTimeline(index, position, admission, faults, newRemovals);
     }

@@ -171,6 +171,16 @@ class FreshnessCheckerTest {
     }
 
     @Test
+    void assumesNoAdmissionWhileHalfOfTheFloodfillsAreSilent() {
+        run.setJoinSecond(0, IntStream.range(4, SyntheticRun.PUBLISHER).toArray());
+        run.addFault(CRASHED, 30, 120, 0, 1);
+        run.addFault(CRASHED, 215, 240, 0, 1);
+        run.addLookup(100, UNAVAILABLE);
+        run.addLookup(220, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
     void coversACutOffReaderOnlyIfItReachesSixOfTheClosest() {
         run.addPartition(15, 30, 0, 1, 2, 3, 4, 5, SyntheticRun.READER);
         run.addPartition(45, 60, 0, 1, 2, 3, 4, SyntheticRun.READER);

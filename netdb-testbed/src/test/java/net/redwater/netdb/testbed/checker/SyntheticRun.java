@@ -104,6 +104,15 @@ final class SyntheticRun {
         }
     }
 
+    void setJoinSecond(double second, int... routerIndexes) {
+        for (int index : routerIndexes) {
+            routers.set(
+                    index,
+                    routers.get(index)
+                            .withAdmission(new AdmissionDelay(0, 0).boundAdmission(toMicros(second), List.of())));
+        }
+    }
+
     RouterRecorder getRecorderAt(double second, int routerIndex) {
         nowMicros = toMicros(second);
         return history.getRecorders().get(routerIndex);
