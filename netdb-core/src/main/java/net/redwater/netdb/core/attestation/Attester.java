@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.attestation;
 
+import java.util.function.DoubleSupplier;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.overload.LeakyBucket;
@@ -10,15 +11,25 @@ public final class Attester {
     /** A proxy learns of a new interval a batch and a round trip late, so a higher gain would oscillate. */
     private static final double BACKLOG_GAIN = 0.5;
 
+    /** A congested uplink has less to spare than the fixed rate. */
+    private static final double QUEUE_DELAY_GAIN = 4;
+
     private final Environment environment;
     private final long networkId;
     private final SigningKeyPair keyPair;
     private final double millisPerReply;
+    private final DoubleSupplier queueDelayMillis;
 
     /** The time by which the replies so far exceed the rate. */
     private final LeakyBucket backlog;
 
-    public Attester(Environment environment, long networkId, SigningKeyPair keyPair, KeyCapacity capacity) {
+    public Attester(
+            Environment environment,
+            long networkId,
+            SigningKeyPair keyPair,
+            KeyCapacity capacity,
+            DoubleSupplier queueDelayMillis) {
+        this.queueDelayMillis = queueDelayMillis;
         this.environment = environment;
         this.networkId = networkId;
         this.keyPair = keyPair;
@@ -41,7 +52,8 @@ public final class Attester {
     private int reserveIntervalMillis(int proxyCount) {
         long nowMillis = environment.clock().getMonotonicMillis();
         backlog.addWithinCapacity(millisPerReply, BatchWindow.MAX_MILLIS / BACKLOG_GAIN + millisPerReply, nowMillis);
-        return BatchWindow.clampMillis(
-                (long) Math.max(proxyCount * millisPerReply, backlog.getLevel(nowMillis) * BACKLOG_GAIN));
+        return BatchWindow.clampMillis((long) Math.max(
+                proxyCount * millisPerReply,
+                backlog.getLevel(nowMillis) * BACKLOG_GAIN + queueDelayMillis.getAsDouble() * QUEUE_DELAY_GAIN));
     }
 }

@@ -131,8 +131,12 @@ public final class FloodfillServer implements RequestHandler {
         Flooder flooder = new Flooder(directChannel, placement);
         KeyCapacity capacity = new KeyCapacity(loadControl.getBytesPerMilli() * 1000, maxKeyQueriesPerSecond);
         ReferralPolicy referralPolicy = new ReferralPolicy(environment.clock(), loadControl, membership, capacity);
-        Attester attester =
-                new Attester(environment, network.parameters().networkId(), identity.signingKeyPair(), capacity);
+        Attester attester = new Attester(
+                environment,
+                network.parameters().networkId(),
+                identity.signingKeyPair(),
+                capacity,
+                loadControl::getQueueDelayMillis);
         return new Replica(
                 store,
                 readinessTracker,

@@ -16,10 +16,13 @@ final class ReferralPolicy {
     /** A longer queue makes replies late, and the resulting hedges and retransmissions displace the attestations. */
     private static final long MAX_QUEUE_DELAY_MILLIS = 50;
 
-    private static final long SHEDDING_MILLIS = 1000;
+    private static final long CONGESTION_RETENTION_MILLIS = 1000;
 
     /** Clients follow the median replica, so one with a thinner uplink must bear more than its own limit. */
     private static final double SHEDDING_LOAD_FACTOR = 2;
+
+    /** Other keys and stores share a congested uplink, so a key is hot at this fraction of the usual rate. */
+    private static final double CONGESTED_RATE_FRACTION = 0.25;
 
     /** In a smaller table there are too few proxies to do better than the replicas. */
     private static final int MIN_SHEDDING_TABLE_SIZE = 48;
@@ -30,7 +33,7 @@ final class ReferralPolicy {
     private final KeyCapacity capacity;
     private final KeyRateMonitor rateMonitor;
     private final KeyRateMonitor directRateMonitor;
-    private long shedUntilMillis = Long.MIN_VALUE;
+    private long congestedUntilMillis = Long.MIN_VALUE;
 
     ReferralPolicy(Clock clock, LoadControl loadControl, MembershipView membership, KeyCapacity capacity) {
         this.clock = clock;
@@ -56,15 +59,18 @@ final class ReferralPolicy {
 
     /** Counts a direct lookup, and returns whether to refuse it. */
     boolean shouldShedLookup(RoutingKey routingKey) {
+        double directRate = directRateMonitor.recordLookup(routingKey, clock.getMonotonicMillis());
+        return directRate > SHEDDING_LOAD_FACTOR * capacity.getDirectRate() && isCongested();
+    }
+
+    /** Returns whether the uplink has had a queue recently, and the network has proxies that can relieve it. */
+    private boolean isCongested() {
         long nowMillis = clock.getMonotonicMillis();
-        if (directRateMonitor.recordLookup(routingKey, nowMillis) <= SHEDDING_LOAD_FACTOR * capacity.getDirectRate()) {
-            return false;
-        }
         if (loadControl.getQueueDelayMillis() > MAX_QUEUE_DELAY_MILLIS
                 && membership.getTable().size() >= MIN_SHEDDING_TABLE_SIZE) {
-            shedUntilMillis = nowMillis + SHEDDING_MILLIS;
+            congestedUntilMillis = nowMillis + CONGESTION_RETENTION_MILLIS;
         }
-        return nowMillis < shedUntilMillis;
+        return nowMillis < congestedUntilMillis;
     }
 
     /**
@@ -72,7 +78,7 @@ final class ReferralPolicy {
      * direct lookups of a hotter one make room for its attestations.
      */
     private Referral createReferral(double lookupsPerSecond, @Nullable SignedRecord record) {
-        double loadFactor = lookupsPerSecond / capacity.getDirectRate();
+        double loadFactor = lookupsPerSecond / capacity.getDirectRate() / (isCongested() ? CONGESTED_RATE_FRACTION : 1);
         if (loadFactor <= 1) {
             return Referral.NONE;
         }

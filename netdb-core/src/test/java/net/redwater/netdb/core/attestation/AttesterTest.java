@@ -27,8 +27,13 @@ class AttesterTest {
     private final TestHost host = network.addHost();
     private final RouterIdentity identity = RouterIdentity.derive(crypto, new byte[32]);
     private final Contact replica = Contact.of(identity, host.getEndpoint());
-    private final Attester attester =
-            new Attester(host.getEnvironment(), NETWORK_ID, identity.signingKeyPair(), new KeyCapacity(128_000, 4000));
+    private double queueDelayMillis;
+    private final Attester attester = new Attester(
+            host.getEnvironment(),
+            NETWORK_ID,
+            identity.signingKeyPair(),
+            new KeyCapacity(128_000, 4000),
+            () -> queueDelayMillis);
     private final ProxyQuery query =
             new ProxyQuery(new RoutingKey(1, 2), new byte[ProxyQuery.NONCE_BYTES], VersionStamp.NONE, 100);
 
@@ -83,6 +88,13 @@ class AttesterTest {
         DirectoryReply.Answer answer = new DirectoryReply.Answer(VersionStamp.NONE, false, new Referral(200, 100));
 
         assertThat(200 * 176.0 / requestAttestation(answer).intervalMillis()).isBetween(128 * 0.39, 128 * 0.41);
+    }
+
+    @Test
+    void intervalGrowsWithTheQueueOfTheUplink() {
+        queueDelayMillis = 100;
+
+        assertThat(requestAttestation(ANSWER).intervalMillis()).isBetween(400, 410);
     }
 
     @Test

@@ -299,7 +299,8 @@ class ProxiedLookupTest {
                 replica.host.getEnvironment(),
                 TestRecords.PARAMETERS.networkId(),
                 replica.identity.signingKeyPair(),
-                new KeyCapacity(128_000, 4000));
+                new KeyCapacity(128_000, 4000),
+                () -> 0);
         replica.handlerOverrides.put(RequestType.ATTEST, request -> {
             AttestQuery query = AttestQuery.decode(request.getPayload());
             request.reply(

@@ -45,7 +45,8 @@ final class HostileFloodfill {
         archive = new VersionArchive(environment, parameters);
         forger = new RecordForger(environment, parameters, random, archive);
         // With no bandwidth to spare, it demands the longest interval of every proxy.
-        attester = new Attester(environment, parameters.networkId(), identity.signingKeyPair(), new KeyCapacity(0, 0));
+        attester = new Attester(
+                environment, parameters.networkId(), identity.signingKeyPair(), new KeyCapacity(0, 0), () -> 0);
         proxy = new HostileProxy(random);
     }
 
