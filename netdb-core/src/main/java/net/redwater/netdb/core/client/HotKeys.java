@@ -26,6 +26,8 @@ final class HotKeys {
     /** A last relay can fake an overload, to recognize the identity's next lookup of the key by its route. */
     private static final long ASSUMED_RETENTION_MILLIS = 30_000;
 
+    private static final int MIN_CONGESTED_WINDOW_MILLIS = 400;
+
     /** As many as a client's pool has tunnels. */
     private static final int MAX_ROUTE_COUNT = 4;
 
@@ -58,6 +60,7 @@ final class HotKeys {
         Referral referral = ASSUMED_REFERRAL;
         long expiryMillis;
         int answerCount = 1;
+        boolean congested;
     }
 
     private final Environment environment;
@@ -75,6 +78,12 @@ final class HotKeys {
     Route getRoute(RecordKey key, Tunnel tunnel) {
         Entry entry = findEntry(key);
         return entry == null ? Route.NONE : entry.routes.getOrDefault(tunnel.getRelayKeys(), Route.NONE);
+    }
+
+    /** Returns whether the last proxy stated a window that shows {@code key}'s replicas to be short of bandwidth. */
+    boolean isCongested(RecordKey key) {
+        Entry entry = findEntry(key);
+        return entry != null && entry.congested;
     }
 
     /** Returns how many proxies' answers the last lookup of {@code key} needed. */
@@ -106,6 +115,7 @@ final class HotKeys {
         if (entry != null) {
             entry.routes.put(tunnel.getRelayKeys(), route);
             entry.answerCount = answerCount;
+            entry.congested = route.windowMillis() >= MIN_CONGESTED_WINDOW_MILLIS;
         }
     }
 

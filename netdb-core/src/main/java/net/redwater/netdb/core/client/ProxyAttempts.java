@@ -209,8 +209,9 @@ final class ProxyAttempts {
         if (ProxySelector.isOutgrown(route, proxyCount)) {
             route = route.withoutProxies();
         }
+        boolean congested = context.hotKeys().isCongested(key);
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        boolean surplus = isHot() && selector.allowsSurplus(proxyCount);
+        boolean surplus = isHot() && !congested && selector.allowsSurplus(proxyCount);
         int answerCount = context.hotKeys().getAnswerCount(key);
         if (route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0))) {
             answerCount = RETRY_ANSWER_COUNT;
@@ -229,11 +230,10 @@ final class ProxyAttempts {
                 100 * replyCount / primaryCount);
         List<Request.Target> targets = selection.createTargets(query.encode());
         queriesByAttemptIndex.put(attempt.index(), new SentQuery(query, proxyCount, route));
-        windowMillis = selection.primaries().equals(route.proxies())
-                ? route.windowMillis()
-                : Math.max(
-                        route.windowMillis(),
-                        Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY));
+        int assumedWindowMillis = congested
+                ? MAX_ASSUMED_WINDOW_MILLIS
+                : Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY);
+        windowMillis = selection.primaries().equals(route.proxies()) ? route.windowMillis() : assumedWindowMillis;
         return new Request(
                 targets,
                 List.of(new Request.CompletionRule(
