@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
-import net.redwater.netdb.core.attestation.ProxyQuery;
+import net.redwater.netdb.core.client.ProxyRequestFactory.ProxyRequest;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Request;
@@ -28,9 +28,6 @@ final class ProxyAttempts {
     /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
     private static final int MAX_CONSECUTIVE_COUNT = 3;
 
-    /** The last relay cannot tell a lie from an answer, so in a retry it fetches this many. */
-    private static final int RETRY_ANSWER_COUNT = 2;
-
     /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
     private static final int SENIOR_ONLY_ANSWER_COUNT = 2;
 
@@ -39,25 +36,17 @@ final class ProxyAttempts {
 
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
-    /** About the window that replicas with 128 KB/s impose. */
-    private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
-
-    private static final int MAX_ASSUMED_WINDOW_MILLIS = 1200;
-
     private static final long MIN_TRANSFER_MILLIS = 550;
-
-    /** {@code route} holds the proxies and the record that the attempt reused. */
-    private record SentQuery(ProxyQuery query, int proxyCount, HotKeys.Route route) {}
 
     private final ClientContext context;
     private final RecordKey key;
-    private final RoutingKey routingKey;
     private final ReplicaStates states;
     private final ReadTally tally;
     private final ProxySelector selector;
-    private final Map<Integer, SentQuery> queriesByAttemptIndex = new HashMap<>();
+    private final ProxyRequestFactory requestFactory;
+    private final Map<Integer, ProxyRequest> requestsByAttemptIndex = new HashMap<>();
     private final Set<Contact> seniorOnlyProxies = new HashSet<>();
-    private int windowMillis;
+    private int statedWindowMillis;
     private int consecutiveCount;
     private int insufficientAnswerCount;
     private boolean enabled;
@@ -72,10 +61,10 @@ final class ProxyAttempts {
     ProxyAttempts(ClientContext context, RecordKey key, RoutingKey routingKey, ReplicaStates states, ReadTally tally) {
         this.context = context;
         this.key = key;
-        this.routingKey = routingKey;
         this.states = states;
         this.tally = tally;
         selector = new ProxySelector(context, routingKey);
+        requestFactory = new ProxyRequestFactory(context, key, routingKey, selector);
         Referral referral = context.hotKeys().getReferral(key);
         enabled = referral.isHot() && context.environment().random().nextInt(100) < referral.proxiedPercent();
     }
@@ -88,20 +77,26 @@ final class ProxyAttempts {
         }
         enabled |= attempt.index() > 0 && isHot();
         boolean due = enabled && consecutiveCount < getAttemptLimit();
-        Request request = due ? createProxyRequest(attempt, groups) : null;
-        exhausted |= due && request == null;
-        pendingAttempt = request == null ? null : attempt;
-        consecutiveCount = request == null ? 0 : consecutiveCount + 1;
-        return request;
+        ProxyRequest sent = due ? requestFactory.createRequest(attempt, groups.getMembers(), distrusting) : null;
+        if (sent == null) {
+            exhausted |= due;
+            pendingAttempt = null;
+            consecutiveCount = 0;
+            return null;
+        }
+        requestsByAttemptIndex.put(attempt.index(), sent);
+        pendingAttempt = attempt;
+        consecutiveCount++;
+        return sent.request();
     }
 
     boolean containsAttempt(Attempt attempt) {
-        return queriesByAttemptIndex.containsKey(attempt.index());
+        return requestsByAttemptIndex.containsKey(attempt.index());
     }
 
     /** Returns whether the lookup has yet to make the attempts that cost no retry budget. */
     boolean hasFreeAttempts() {
-        return enabled && !exhausted && (queriesByAttemptIndex.size() < getAttemptLimit() || pendingAttempt != null);
+        return enabled && !exhausted && (requestsByAttemptIndex.size() < getAttemptLimit() || pendingAttempt != null);
     }
 
     /** Returns a BUSY result if all proxies of the latest response refused. */
@@ -111,7 +106,7 @@ final class ProxyAttempts {
 
     /** Allows for the batch window, the pacing of replies, and the round trips of query, spare and attestation. */
     long getHedgeDelayMillis(Attempt attempt) {
-        return windowMillis * 7L / 4
+        return getSentRequest(attempt).windowMillis() * 7L / 4
                 + Math.max(MIN_TRANSFER_MILLIS, attempt.tunnel().getRoundTripMillis() * 5 / 4);
     }
 
@@ -130,8 +125,8 @@ final class ProxyAttempts {
         if (context.membership().getTable().size() <= groups.getMembers().size()) {
             return; // Every floodfill is a replica.
         }
-        // Overloaded replicas omit most refusals, so weaker evidence counts once asking them has failed. It must come
-        // from a senior, or Sybils could add three attempts to every lookup.
+        // Overloaded replicas omit most refusals, so weaker evidence counts once asking them has failed. It must
+        // involve a senior, or Sybils could add three attempts to every lookup.
         boolean failed = response.timedOut()
                 || attempt.index() > 0
                 || (!response.refusals().isEmpty() && !haveQuorumsReplied(response, groups));
@@ -150,7 +145,7 @@ final class ProxyAttempts {
                     .ifPresent(this::saveReferral);
         }
         // Replicas whose processors are saturated send nothing at all.
-        enabled = isHot() || (response.timedOut() && !states.hasAnyReply() && queriesByAttemptIndex.isEmpty());
+        enabled = isHot() || (response.timedOut() && !states.hasAnyReply() && requestsByAttemptIndex.isEmpty());
     }
 
     /** Adds the valid attestations in {@code response} to the tally. */
@@ -164,13 +159,11 @@ final class ProxyAttempts {
             // The replicas have far less capacity than the proxies, so this attempt is no reason to turn to them.
             consecutiveCount = Math.max(0, consecutiveCount - 1);
         }
-        SentQuery sent = getSentQuery(attempt);
+        ProxyRequest sent = getSentRequest(attempt);
         List<Contact> honestProxies = new ArrayList<>();
         for (Response.Reply reply : response.replies()) {
-            if (reply.attachment() == null) {
-                continue;
-            }
-            if (!recordAnswer(attempt, sent, reply.floodfill(), reply.attachment(), groups)) {
+            if (reply.attachment() == null
+                    || !recordAnswer(attempt, sent, reply.floodfill(), reply.attachment(), groups)) {
                 continue;
             }
             honestProxies.add(reply.floodfill());
@@ -182,8 +175,7 @@ final class ProxyAttempts {
         discardRoute(attempt);
         insufficientAnswerCount += honestProxies.size();
         if (!honestProxies.isEmpty() && insufficientAnswerCount > 1) {
-            // Several proxies' attestations do not suffice, so only the missing replicas or their silence can help
-            // (R6).
+            // Several answers do not suffice, so only the missing replicas or their silence can help (R6).
             consecutiveCount = MAX_CONSECUTIVE_COUNT;
         }
     }
@@ -202,52 +194,9 @@ final class ProxyAttempts {
                 response.replies().stream().map(Response.Reply::floodfill).toList()::contains);
     }
 
-    private @Nullable Request createProxyRequest(Attempt attempt, ReplicaGroups groups) {
-        Referral referral = context.hotKeys().getReferral(key);
-        int proxyCount = (referral.isHot() ? referral : HotKeys.ASSUMED_REFERRAL).proxyCount();
-        HotKeys.Route route = context.hotKeys().getRoute(key, attempt.tunnel());
-        if (ProxySelector.isOutgrown(route, proxyCount)) {
-            route = route.withoutProxies();
-        }
-        boolean congested = context.hotKeys().isCongested(key);
-        // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        boolean surplus = isHot() && !congested && selector.allowsSurplus(proxyCount);
-        int answerCount = context.hotKeys().getAnswerCount(key);
-        if (route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0))) {
-            answerCount = RETRY_ANSWER_COUNT;
-        }
-        ProxySelector.Selection selection =
-                selector.selectProxies(attempt, groups.getMembers(), proxyCount, route.proxies(), answerCount, surplus);
-        int primaryCount = selection.primaries().size();
-        if (primaryCount == 0) {
-            return null;
-        }
-        int replyCount = Math.min(answerCount, primaryCount);
-        ProxyQuery query = new ProxyQuery(
-                routingKey,
-                context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES),
-                route.getKnownStamp(),
-                100 * replyCount / primaryCount);
-        List<Request.Target> targets = selection.createTargets(query.encode());
-        queriesByAttemptIndex.put(attempt.index(), new SentQuery(query, proxyCount, route));
-        int assumedWindowMillis = congested
-                ? MAX_ASSUMED_WINDOW_MILLIS
-                : Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY);
-        windowMillis = selection.primaries().equals(route.proxies()) ? route.windowMillis() : assumedWindowMillis;
-        return new Request(
-                targets,
-                List.of(new Request.CompletionRule(
-                        (1 << targets.size()) - 1,
-                        Math.min(replyCount, context.hotKeys().getAnswerCount(key)))),
-                replyCount,
-                null,
-                false,
-                Request.MAX_TIMEOUT_MILLIS);
-    }
-
     /** Returns whether {@code attachment} is a valid answer. */
     private boolean recordAnswer(
-            Attempt attempt, SentQuery sent, Contact proxy, byte[] attachment, ReplicaGroups groups) {
+            Attempt attempt, ProxyRequest sent, Contact proxy, byte[] attachment, ReplicaGroups groups) {
         ProxyAnswer answer;
         try {
             answer = ProxyAnswer.decode(attachment);
@@ -267,7 +216,7 @@ final class ProxyAttempts {
             distrusting |= !answer.attestations().isEmpty();
             return false;
         }
-        windowMillis = answer.windowMillis();
+        statedWindowMillis = answer.windowMillis();
         ReferralVote.findReferral(groups, states).ifPresent(this::saveReferral);
         if (ProxyAnswer.hasOnlySeniorQuorum(groups, answers.keySet())
                 && seniorOnlyProxies.add(proxy)
@@ -285,23 +234,25 @@ final class ProxyAttempts {
     }
 
     /** Lets the identity's next lookup of the key start where this one succeeded. */
-    private void saveRoute(Attempt attempt, SentQuery sent, List<Contact> proxies) {
+    private void saveRoute(Attempt attempt, ProxyRequest sent, List<Contact> proxies) {
         int proxyCount = proxies.equals(sent.route().proxies()) ? sent.route().proxyCount() : sent.proxyCount();
         context.hotKeys()
                 .putRoute(
                         key,
                         attempt.tunnel(),
-                        new HotKeys.Route(proxies, proxyCount, windowMillis, tally.getNewestRecord()),
+                        new HotKeys.Route(proxies, proxyCount, statedWindowMillis, tally.getNewestRecord()),
                         seniorOnlyProxies.containsAll(proxies) ? SENIOR_ONLY_ANSWER_COUNT : 1);
     }
 
     private void discardRoute(Attempt failedAttempt) {
         context.hotKeys()
                 .removeProxies(
-                        key, failedAttempt.tunnel(), getSentQuery(failedAttempt).route());
+                        key,
+                        failedAttempt.tunnel(),
+                        getSentRequest(failedAttempt).route());
     }
 
-    private SentQuery getSentQuery(Attempt attempt) {
-        return Objects.requireNonNull(queriesByAttemptIndex.get(attempt.index()));
+    private ProxyRequest getSentRequest(Attempt attempt) {
+        return Objects.requireNonNull(requestsByAttemptIndex.get(attempt.index()));
     }
 }

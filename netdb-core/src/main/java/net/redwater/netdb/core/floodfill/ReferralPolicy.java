@@ -86,7 +86,7 @@ final class ReferralPolicy {
         double proxyCount = lookupsPerSecond
                 * proxiedFraction
                 / capacity.getPlannedProxyRate(record == null ? 0 : record.getBytes().length);
-        return new Referral((int) Math.min(Referral.MAX_PROXY_COUNT, Math.ceil(proxyCount)), (int)
-                Math.round(100 * proxiedFraction));
+        int proxiedPercent = (int) Math.round(100 * proxiedFraction);
+        return new Referral((int) Math.min(Referral.MAX_PROXY_COUNT, Math.ceil(proxyCount)), proxiedPercent);
     }
 }

@@ -12,7 +12,7 @@ import net.redwater.netdb.core.wire.Endpoint;
  * @param endpoint the address to advertise, or the socket's own if {@code reachability} is to be tested
  * @param bandwidthBytesPerSecond the limit on everything the router sends, IP and UDP headers included
  * @param maxRecordCount how many records the router holds as a floodfill before it refuses new keys (R9)
- * @param maxKeyQueriesPerSecond the rate of one key above which the router, as its replica, refers clients to proxies
+ * @param maxKeyQueriesPerSecond the queries for one key that the router has time for; referrals begin at half of it
  * @param membershipCache shared by all routers of one process
  */
 public record NodeOptions(

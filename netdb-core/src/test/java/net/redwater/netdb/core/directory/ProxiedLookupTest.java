@@ -227,6 +227,37 @@ class ProxiedLookupTest {
     }
 
     @Test
+    void knownVersionIsNamedOnlyThroughTheTunnelThatDeliveredIt() {
+        fixture.publish(1);
+        keepKeyHot();
+        List<VersionStamp> knownStamps = new ArrayList<>();
+        for (DirectoryFixture.Router proxy : proxies) {
+            proxy.handlerOverrides.put(RequestType.PROXY, request -> {
+                knownStamps.add(ProxyQuery.decode(request.getPayload()).knownStamp());
+                proxy.server.handleRequest(request);
+            });
+        }
+
+        assertFound(lookup(client), 1);
+        assertThat(knownStamps).hasSize(1).doesNotContain(VersionStamp.NONE);
+
+        knownStamps.clear();
+        fixture.clientRouter.firstTunnelName = 3;
+        assertFound(lookup(client), 1);
+        assertThat(knownStamps).containsOnly(VersionStamp.NONE);
+    }
+
+    @Test
+    void busyProxiesDoNotSendTheCrowdBackToTheReplicas() {
+        keepKeyHot();
+        overrideHandlers(proxies, RequestType.PROXY, request -> request.refuse(new DirectoryReply.Busy(1000).encode()));
+        fixture.network.getScheduler().schedule(300, () -> proxies.forEach(proxy -> proxy.handlerOverrides.clear()));
+
+        assertThat(countDirectQueries(() -> assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true))))
+                .isZero();
+    }
+
+    @Test
     void twoProxiesWithTheSeniorQuorumReplaceASilentClosestGroup() {
         keepKeyHot();
         overrideHandlers(getJuniorReplicas(), RequestType.ATTEST, request -> {});

@@ -42,6 +42,17 @@ class AnnouncedAttachmentTest {
     }
 
     @Test
+    void stalledSurplusAttachmentIsAbandonedOnceItIsLate() {
+        network.setHandler(1, incoming -> incoming.announceAttachment(DELAY_MILLIS));
+
+        Response response =
+                network.sendRelayed(new Request(network.createTargets(2), request.rules(), 2, null, false, 3000));
+
+        assertThat(response.replies()).extracting(Response.Reply::attachment).containsExactly(null, attachment);
+        assertThat(network.scheduler.getMonotonicMillis()).isLessThan(DELAY_MILLIS + 100);
+    }
+
+    @Test
     void attachmentIsNotSentWithoutAPull() {
         network.links.setFilter(datagram -> datagram.getType() != DatagramType.PULL);
 

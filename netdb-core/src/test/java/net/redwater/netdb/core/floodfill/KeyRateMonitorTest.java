@@ -35,6 +35,13 @@ class KeyRateMonitorTest {
     }
 
     @Test
+    void estimateFallsByAQuarterPerSecond() {
+        monitor.recordProxiedLookups(HOT_KEY, Endpoint.ofIpv4(1, 1), 200, 0);
+
+        assertThat(monitor.recordLookup(HOT_KEY, 1999)).isEqualTo(150);
+    }
+
+    @Test
     void forgetsAKeyAfterTwoIdleSeconds() {
         monitor.recordProxiedLookups(HOT_KEY, Endpoint.ofIpv4(1, 1), 200, 0);
 

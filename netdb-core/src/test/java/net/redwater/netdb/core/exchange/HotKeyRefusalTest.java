@@ -1,0 +1,36 @@
+package net.redwater.netdb.core.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.core.wire.DatagramType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HotKeyRefusalTest {
+    private final ExchangeNetwork network = new ExchangeNetwork(8);
+
+    @BeforeEach
+    void shedQueries() {
+        network.setHandler(8, IncomingRequest::shedHotKeyQuery);
+    }
+
+    @Test
+    void onlyTheShedQueryIsReportedAsHot() {
+        Response shed = network.sendRelayed(network.createLookup());
+        network.setHandler(8, request -> {});
+        Response unanswered = network.sendRelayed(network.createLookup());
+
+        assertThat(shed.refusals())
+                .extracting(Response.Refusal::retryAfterMillis)
+                .containsOnly(0);
+        assertThat(unanswered.refusals())
+                .extracting(Response.Refusal::retryAfterMillis)
+                .containsOnly(500);
+    }
+
+    @Test
+    void directRequestWithSparesDoesNotRetransmitToABusyTarget() {
+        assertThat(network.sendDirect(network.createLookup()).refusals()).hasSize(8);
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(8);
+    }
+}
