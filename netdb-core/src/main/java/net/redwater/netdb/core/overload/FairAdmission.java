@@ -11,6 +11,9 @@ import java.util.random.RandomGenerator;
 final class FairAdmission {
     static final double TARGET_PRESSURE = 0.5;
 
+    /** Heavy users stop at a pressure of 1. Light ones go on to this, so that a heavy user's overshoot spares them. */
+    static final double MAX_PRESSURE = 1.25;
+
     private static final double PROPORTIONAL_GAIN = 2;
     private static final double INTEGRAL_GAIN_PER_MILLI = 0.01;
     private static final long MAX_INTEGRATION_STEP_MILLIS = 200;
@@ -56,7 +59,7 @@ final class FairAdmission {
         if (pressure >= SURGE_PRESSURE) {
             cutoff -= SURGE_STEP;
         }
-        return pressure < 1;
+        return pressure < (excess > 1 ? 1 : MAX_PRESSURE);
     }
 
     void recordUsage(long key, long sourceId, double byteCount, long nowMillis) {

@@ -37,9 +37,11 @@ public final class Share {
     public double getPressure() {
         long nowMillis = getNowMillis();
         if (uplink.isSaturated(nowMillis) && trafficClass != TrafficClass.MEMBERSHIP) {
-            return 1;
+            return FairAdmission.MAX_PRESSURE;
         }
-        double borrowPressure = uplink.getBacklogMillis(nowMillis) / trafficClass.getBorrowThresholdMillis();
+        double borrowPressure = uplink.mayBorrow(trafficClass, nowMillis)
+                ? uplink.getBacklogMillis(nowMillis) / trafficClass.getBorrowThresholdMillis()
+                : Double.POSITIVE_INFINITY;
         if (borrowPressure < 1) {
             // Borrowed bytes are no debt: the reservation must be usable at once when other classes return.
             reservation.limitLevel(burstBytes * Math.max(borrowPressure, FairAdmission.TARGET_PRESSURE));
@@ -63,9 +65,13 @@ public final class Share {
     boolean admitRequest(long key, long sourceId, double rank) {
         double pressure = getPressure();
         FairAdmission admission = updateTracking(pressure);
-        return admission == null
+        boolean admitted = admission == null
                 || admission.admitRequest(key, sourceId, rank, pressure, getNowMillis())
                 || pressure < CONGESTED_PRESSURE;
+        if (!admitted) {
+            uplink.recordRefusal(trafficClass, getNowMillis());
+        }
+        return admitted;
     }
 
     boolean isExhaustedBy(long key) {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.overload;
 
+import java.util.List;
 import net.redwater.netdb.core.wire.RequestType;
 
 /**
@@ -11,18 +12,19 @@ public enum TrafficClass {
     MEMBERSHIP(0.03, 600),
     /** Replies without an attachment to any router's polls and reachability tests. */
     CONTROL(0.03, 400),
-    RELAY(0.03, 400),
+    /** A longer queue would make origins hedge, which multiplies the load of other relays and of floodfills. */
+    RELAY(0.03, 200),
     /** Replies to floods, and reconciliation. */
     REPLICATION(0.10, 300),
     /** Tables and relay samples. */
     DOWNLOAD(0.04, 200),
     /** Replies to stores. They are small, and a refused one makes the publisher ask every replica again. */
-    STORE(0.10, 200),
-    ATTESTATION(0.08, 200),
-    LOOKUP(0.45, 120),
-    PROXY(0.05, 120),
+    STORE(0.10, 100),
+    ATTESTATION(0.08, 260),
+    LOOKUP(0.45, 160),
+    PROXY(0.05, 160),
     /** The floods that this replica starts. Any replica can do that, so one that needs its uplink for lookups does not. */
-    FLOOD(0.03, 100),
+    FLOOD(0.03, 60),
     /** Refusing every query of a tenfold overload would take more than the whole limit, so refusals have a share too. */
     REFUSAL(0.06, 20);
 
@@ -42,6 +44,15 @@ public enum TrafficClass {
             case PROXY -> PROXY;
             case FLOOD, RECONCILE, FETCH -> REPLICATION;
             default -> hasAttachment ? DOWNLOAD : CONTROL;
+        };
+    }
+
+    /** Returns the classes that stop borrowing while this one refuses requests: work that can wait or move elsewhere. */
+    List<TrafficClass> getYieldingClasses() {
+        return switch (this) {
+            case LOOKUP, ATTESTATION -> List.of(PROXY, STORE, FLOOD);
+            case PROXY -> List.of(FLOOD);
+            default -> List.of();
         };
     }
 

@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.overload;
 
+import java.util.EnumMap;
+import java.util.Map;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
@@ -18,6 +20,8 @@ final class Uplink implements Transport {
     /** Blobs leave in bursts, so the real backlog may exceed the committed one by this much before it counts. */
     private static final int BURST_ALLOWANCE_MILLIS = 200;
 
+    private static final long YIELD_MILLIS = 2000;
+
     private final Transport transport;
     private final Clock clock;
     private final double bytesPerMilli;
@@ -27,6 +31,7 @@ final class Uplink implements Transport {
     private final LeakyBucket committedBytes;
 
     private final Counter droppedCounter;
+    private final Map<TrafficClass, Long> yieldEndMillisByClass = new EnumMap<>(TrafficClass.class);
 
     Uplink(Environment environment, long bytesPerSecond) {
         transport = environment.transport();
@@ -66,6 +71,18 @@ final class Uplink implements Transport {
 
     double getQueueDelayMillis(long nowMillis) {
         return Math.max(committedBytes.getLevel(nowMillis), sentBytes.getLevel(nowMillis)) / bytesPerMilli;
+    }
+
+    void recordRefusal(TrafficClass trafficClass, long nowMillis) {
+        trafficClass
+                .getYieldingClasses()
+                .forEach(yielding -> yieldEndMillisByClass.put(yielding, nowMillis + YIELD_MILLIS));
+    }
+
+    /** The backlog fluctuates, so by thresholds alone, work admitted in its troughs would displace lookups at its peaks. */
+    boolean mayBorrow(TrafficClass trafficClass, long nowMillis) {
+        Long yieldEndMillis = yieldEndMillisByClass.get(trafficClass);
+        return yieldEndMillis == null || nowMillis >= yieldEndMillis;
     }
 
     boolean isSaturated(long nowMillis) {

@@ -31,9 +31,6 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** How long the last relay takes for a usual store. After that and the round trip, a service needs a second tunnel. */
     private static final long STORE_MILLIS = 450;
 
-    /** One for a request, and one for its hedge. */
-    private static final int MIN_UNCONGESTED_TUNNEL_COUNT = 2;
-
     private static final int STARVATION_REFUSAL_COUNT = 4;
 
     private final OriginContext context;
@@ -178,23 +175,15 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         ranking.demoteTunnel(tunnel);
     }
 
-    /** Full relays refuse builds too, so a replacement moves the load to relays that have room for it. */
     @Override
-    public void handleRefusal(OriginTunnel tunnel) {
+    public void handleRefusal(OriginTunnel tunnel, boolean wasCongested) {
         ranking.demoteTunnel(tunnel);
-        List<OriginTunnel> tunnels = ranking.getTunnels();
-        if (!tunnels.contains(tunnel)) {
-            return;
-        }
         consecutiveRefusalCount++;
-        tunnels.removeIf(each -> each.isCongested() || each.getHealth() == TunnelHealth.SUSPECT);
-        if (isStarved()) {
+        // A tunnel counts once, or one hostile last relay could make the router leave its first hop (R14).
+        if (!wasCongested && isStarved()) {
             context.firstHops().recordFailure(tunnel.getPath().firstHop(), FirstHop.Failure.FAILED_PROBE);
         }
-        if (tunnels.size() < MIN_UNCONGESTED_TUNNEL_COUNT && buildScheduler.hasBudget(isStarved())) {
-            retireTunnel(tunnel);
-            maintainTunnels();
-        }
+        maintainTunnels();
     }
 
     @Override
@@ -236,7 +225,9 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         long deadlineMillis = expanded ? Long.MAX_VALUE : expansionMillis;
         List<TunnelPath> paths = new ArrayList<>();
         for (OriginTunnel tunnel : ranking.getTunnels()) {
-            if (!isDueForReplacement(tunnel) && (!tunnel.getPath().fallback() || isOnlyAlternative(tunnel))) {
+            if (!isDueForReplacement(tunnel)
+                    && !needsRerouting(tunnel)
+                    && (!tunnel.getPath().fallback() || isOnlyAlternative(tunnel))) {
                 paths.add(tunnel.getPath());
                 boolean provisional = tunnel.getPath().sampleSize() < RelaySource.SUFFICIENT_SAMPLE_SIZE;
                 deadlineMillis = Math.min(
@@ -277,6 +268,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                 || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
     }
 
+    /** Full relays refuse builds too, so a replacement moves the load to relays that have room for it. */
+    private boolean needsRerouting(OriginTunnel tunnel) {
+        return tunnel.isCongested() && ranking.isCongested();
+    }
+
     /** Returns whether {@code tunnel} alone can reach the floodfill that is the first hop of all others (R11). */
     private boolean isOnlyAlternative(OriginTunnel tunnel) {
         List<TunnelPath> paths = new ArrayList<>(getWorkingPaths());
@@ -295,6 +291,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                     Comparator.<OriginTunnel, Boolean>comparing(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
                             .thenComparing(this::isDueForReplacement)
                             .thenComparing(tunnel -> !isOnlyAlternative(tunnel))
+                            .thenComparing(OriginTunnel::isCongested)
                             .thenComparing(tunnel -> tunnel.getPath().fallback())
                             .thenComparing(OriginTunnel::getCreationMillis));
             tunnels.remove(surplus);

@@ -55,8 +55,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         /** A request got no useful response. Floodfills can cause this, so it may only affect the pool's order. */
         void handleMissedResponse(OriginTunnel tunnel);
 
-        /** A relay has refused a cell. */
-        void handleRefusal(OriginTunnel tunnel);
+        /** A relay has refused a cell. {@code wasCongested} is the state before that. */
+        void handleRefusal(OriginTunnel tunnel, boolean wasCongested);
 
         /** All relays have admitted a request. */
         void handleAdmittedRequest();
@@ -249,8 +249,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     private void handleRefusal(int truncatedSequence) {
+        boolean wasCongested = isCongested();
         refusalMillis = context.getNowMillis();
-        listener.handleRefusal(this);
+        listener.handleRefusal(this, wasCongested);
         for (Iterator<PendingRequest> iterator = pendingRequests.values().iterator(); iterator.hasNext(); ) {
             PendingRequest pending = iterator.next();
             if (pending.containsCell(truncatedSequence)) {

@@ -2,10 +2,10 @@ package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import net.redwater.netdb.core.routing.Contact;
 
 /**
@@ -32,11 +32,23 @@ final class TunnelRanking {
         }
     }
 
+    /** Returns the relays that new tunnels should avoid. Congestion alone is no reason to leave a first hop. */
     Set<Contact> getSuspectRelays() {
-        return tunnels.stream()
-                .filter(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
-                .flatMap(tunnel -> tunnel.getPath().relays().stream())
-                .collect(Collectors.toSet());
+        Set<Contact> suspectRelays = new HashSet<>();
+        for (OriginTunnel tunnel : tunnels) {
+            List<Contact> relays = tunnel.getPath().relays();
+            if (tunnel.getHealth() == TunnelHealth.SUSPECT) {
+                suspectRelays.addAll(relays);
+            } else if (tunnel.isCongested()) {
+                suspectRelays.addAll(relays.subList(1, relays.size()));
+            }
+        }
+        return suspectRelays;
+    }
+
+    /** Returns whether at least half of the tunnels are congested. */
+    boolean isCongested() {
+        return 2 * tunnels.stream().filter(OriginTunnel::isCongested).count() >= tunnels.size();
     }
 
     long countSuspectTunnels() {

@@ -66,6 +66,38 @@ class RelayOverloadTest {
     }
 
     @Test
+    void relayWithAShortQueueRefusesBuildsButNoRequests() {
+        Tunnel tunnel = network.createClientPool().getTunnels().get(0);
+        network.relays.forEach(relay -> fillUplink(relay, 200));
+        network.relays.forEach(relay -> relay.loadControl
+                .createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1, 1))
+                .chargeDatagram(5000));
+
+        TunnelPool servicePool = network.origin.manager.createPool(PoolKind.SERVICE);
+        servicePool.addDemand(() -> {});
+
+        assertThat(network.awaitResponse(tunnel, network.createRequest()).replies())
+                .hasSize(1);
+        assertThat(network.relays).anyMatch(relay -> relay.host.getCounterValue("relay_builds_refused") > 0);
+    }
+
+    @Test
+    void refusalsOfOneLastRelayAreNoEvidenceAgainstTheFirstHop() {
+        TunnelPool pool = network.origin.manager.createPool(PoolKind.SERVICE);
+        pool.addDemand(() -> {});
+        network.scheduler.runUntil(() -> !pool.getTunnels().isEmpty(), 1_000);
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fillUplink(network.getRelay(tunnel, 2));
+
+        for (int index = 0; index < 10; index++) {
+            tunnel.send(network.createRequest(), response -> {});
+        }
+        network.scheduler.advanceTime(100);
+
+        assertThat(network.origin.manager.getStatus().firstHopCount()).isEqualTo(2);
+    }
+
+    @Test
     void fullFirstHopsAreBypassed() {
         TunnelPool pool = network.createClientPool();
         Set<RecordKey> firstHops = TunnelTestNetwork.getFirstHopKeys(pool);
@@ -162,8 +194,12 @@ class RelayOverloadTest {
     }
 
     private void fillUplink(TunnelTestNetwork.Router relay) {
+        fillUplink(relay, 900);
+    }
+
+    private void fillUplink(TunnelTestNetwork.Router relay, long queueMillis) {
         Endpoint sink = network.network.addHost().getEndpoint();
-        while (relay.loadControl.getQueueDelayMillis() < 900) {
+        while (relay.loadControl.getQueueDelayMillis() < queueMillis) {
             relay.loadControl.getTransport().send(sink, new byte[972]);
         }
     }

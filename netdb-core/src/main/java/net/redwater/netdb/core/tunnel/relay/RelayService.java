@@ -26,6 +26,9 @@ public final class RelayService {
 
     private static final long SWEEP_INTERVAL_MILLIS = 30_000;
 
+    /** Builds are refused well before cells are, so that new tunnels and their stores leave room for existing ones. */
+    private static final double MAX_BUILD_PRESSURE = 0.25;
+
     private final Environment environment;
     private final NetworkParameters parameters;
     private final AgreementKeyPair staticKeys;
@@ -81,7 +84,7 @@ public final class RelayService {
         }
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
         if (!tunnels.canAdmit(inbound.getPeer())
-                || exchange.getLoadControl().getShare(TrafficClass.RELAY).isFull()
+                || exchange.getLoadControl().getShare(TrafficClass.RELAY).getPressure() >= MAX_BUILD_PRESSURE
                 || !exchange.getLoadControl().admitRelayedWork()) {
             refusedCounter.increment();
             inbound.refuseRequest();
