@@ -196,9 +196,22 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return createQueries(
                 attempt,
                 targets,
-                List.of(),
+                selectRetrySpares(targets, groups),
                 awaitsAll ? List.of() : CompletionRules.create(targets, quorums, isCounted),
                 attachmentLimit);
+    }
+
+    /**
+     * Seniors are the busiest replicas, and hedges are most frequent in an overload. So a hedge asks the seniors that no
+     * read quorum needs only if the others are late.
+     */
+    private List<Contact> selectRetrySpares(List<Contact> targets, ReplicaGroups groups) {
+        return scheduler.getResponseCount() > 0
+                ? List.of()
+                : targets.stream()
+                        .filter(member -> !groups.closest().contains(member)
+                                && !groups.getWitnesses().contains(member))
+                        .toList();
     }
 
     /**

@@ -2,8 +2,10 @@ package net.redwater.netdb.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
@@ -46,6 +48,18 @@ class HostileClosestGroupTest {
                         .schedule(5, () -> senior.server.handleRequest(request))));
 
         assertThat(fixture.lookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void hedgeAsksNoSeniorThatTheReadQuorumsDoNotNeed() {
+        List<IncomingRequest> queries = new ArrayList<>();
+        seniors.subList(4, 8).forEach(senior -> senior.handlerOverrides.put(RequestType.LOOKUP, queries::add));
+        long hedgeMillis = fixture.network.getScheduler().getMonotonicMillis() + 349;
+        fixture.network.setFilter(datagram -> fixture.network.getScheduler().getMonotonicMillis() >= hedgeMillis);
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Found.class);
+
+        assertThat(queries).isEmpty();
     }
 
     @Test
