@@ -67,6 +67,7 @@ final class AttemptScheduler {
     private boolean waitingForTunnel;
     private boolean stopped;
     private int responseCount;
+    private long lastAttemptMillis;
     private boolean overloadSeen;
     private boolean retryAcquired;
 
@@ -144,11 +145,14 @@ final class AttemptScheduler {
             scheduleAttempt(POLL_INTERVAL_MILLIS);
             return;
         }
-        if (!sentAttempts.isEmpty() && !retryAcquired && !context.retryBudget().acquireRetry()) {
+        if (!sentAttempts.isEmpty()
+                && !retryAcquired
+                && !context.retryBudget().acquireRetry(context.getMonotonicMillis() - lastAttemptMillis)) {
             scheduleAttempt(RETRY_DELAY_MILLIS);
             return;
         }
         retryAcquired = false;
+        lastAttemptMillis = context.getMonotonicMillis();
         Attempt attempt =
                 new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis(), getHedgeRoundTripMillis(tunnel));
         SentAttempt sent = new SentAttempt(tunnel);

@@ -14,6 +14,8 @@ final class RetryBudget {
     /** These retries wait for {@code retry_after}, and an operation ends if it gets none. */
     private static final double BURST_BUSY_RETRY_COUNT = 10;
 
+    private static final long STARVATION_MILLIS = 2500;
+
     private static final double RETRIES_PER_OPERATION = 0.1;
     private static final double RETRIES_PER_SUCCESS = 0.6;
 
@@ -50,9 +52,13 @@ final class RetryBudget {
         return recentRetries.addWithinCapacity(1, BURST_BUSY_RETRY_COUNT, clock.getMonotonicMillis());
     }
 
-    /** Returns whether an operation may send an attempt other than its first. Unlimited ones are counted too. */
-    boolean acquireRetry() {
+    /**
+     * Returns whether an operation may send another attempt, {@code elapsedMillis} after its last. Unlimited ones are counted
+     * too. One that has waited long may overdraw, because otherwise newer operations could take every token before it.
+     */
+    boolean acquireRetry(long elapsedMillis) {
         long nowMillis = clock.getMonotonicMillis();
-        return recentRetries.addWithinCapacity(1, BURST_RETRY_COUNT, nowMillis) || nowMillis >= limitedUntilMillis;
+        double capacity = elapsedMillis < STARVATION_MILLIS ? BURST_RETRY_COUNT : BURST_BUSY_RETRY_COUNT;
+        return recentRetries.addWithinCapacity(1, capacity, nowMillis) || nowMillis >= limitedUntilMillis;
     }
 }

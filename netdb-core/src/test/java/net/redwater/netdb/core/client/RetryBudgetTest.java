@@ -50,10 +50,21 @@ class RetryBudgetTest {
         return retryCount;
     }
 
+    @Test
+    void operationThatHasWaitedLongPrecedesNewerOnes() {
+        budget.recordOverload();
+        countAdmittedAttempts(100);
+
+        assertThat(budget.acquireRetry(3000)).isTrue();
+        budget.recordSuccess();
+        budget.recordSuccess();
+        assertThat(budget.acquireRetry(0)).isFalse();
+    }
+
     private int countAdmittedAttempts(int attemptCount) {
         int admittedCount = 0;
         for (int index = 0; index < attemptCount; index++) {
-            admittedCount += budget.acquireRetry() ? 1 : 0;
+            admittedCount += budget.acquireRetry(0) ? 1 : 0;
         }
         return admittedCount;
     }
