@@ -24,11 +24,11 @@ final class PublishBackoff {
         this.random = random;
     }
 
-    /** Records a store's attempt with {@code attemptIndex}, and returns the least time until its next one. */
-    long recordAttempt(int attemptIndex) {
+    /** Records an attempt whose query was sent {@code repetitionCount} times before, and returns the least time to the next. */
+    long recordAttempt(int repetitionCount) {
         attemptSent = true;
         return addJitter(
-                FIRST_ATTEMPT_INTERVAL_MILLIS << (attemptIndex + Math.min(failureCount, MAX_ATTEMPT_EXPONENT)));
+                FIRST_ATTEMPT_INTERVAL_MILLIS << (repetitionCount + Math.min(failureCount, MAX_ATTEMPT_EXPONENT)));
     }
 
     /** A publish that found no tunnel or table does not count, so that a record is saved soon after an outage ends. */

@@ -61,6 +61,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private final AttemptScheduler scheduler;
     private final WorkSolver solver;
     private long earliestAttemptMillis = Long.MIN_VALUE;
+    private long lastWorkNonce;
+    private int repetitionCount;
 
     /** Whether some attempt was sufficient to finish unconfirmed at the timeout. */
     private boolean savedAsLastResort;
@@ -106,10 +108,13 @@ final class StoreOperation implements AttemptScheduler.Operation {
         if (targets.isEmpty()) {
             return null;
         }
-        earliestAttemptMillis = attempt.startMillis() + backoff.recordAttempt(attempt.index());
+        // A new proof of work has cost time already, and waiting longer would let the price outrun it.
+        long workNonce = solver.getQuery().workNonce();
+        repetitionCount = attempt.index() == 0 || workNonce != lastWorkNonce ? 0 : repetitionCount + 1;
+        lastWorkNonce = workNonce;
+        earliestAttemptMillis = attempt.startMillis() + backoff.recordAttempt(repetitionCount);
         // Uploads to all replicas bypass one that does not flood, but in an overload the last relay cannot afford them.
-        boolean refused = solver.getQuery().workNonce() != 0
-                || states.isAnyBusy(getGroups().senior());
+        boolean refused = workNonce != 0 || states.isAnyBusy(getGroups().senior());
         boolean uploadToAll = scheduler.getResponseCount() > 0 && !refused;
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         long timeoutMillis = Math.max(

@@ -171,7 +171,8 @@ final class StoreHandler implements RequestHandler {
     }
 
     private boolean isCongested() {
-        return loadControl.getQueueDelayMillis() >= CONGESTED_DELAY_MILLIS;
+        return loadControl.getQueueDelayMillis() >= CONGESTED_DELAY_MILLIS
+                || loadControl.getShare(TrafficClass.FLOOD).isFull();
     }
 
     private void acquireRecordIfMissing(Waiter waiter) {

@@ -164,7 +164,7 @@ class TunnelPoolTest {
     }
 
     @Test
-    void servicePoolGivesTheRetryOfAFailedPublishNewTunnels() {
+    void servicePoolReplacesItsTunnelsBeforeASecondFailingPublishEnds() {
         TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
         pool.addDemand(() -> {});
         fixture.scheduler.advanceTime(2_000);
