@@ -11,11 +11,14 @@ final class FirstHop {
     /** Later relays fail too, so a hop is down only after several failures without a verified tunnel in between. */
     private static final int DOWN_SCORE = 6;
 
-    /** A late build scores 1. */
+    /** Also the score of a tunnel that lost cells. A late build scores 1. */
     private static final int MISSED_PROBE_SCORE = 3;
 
-    /** A hop that discards half of the cells passes many probes, so each probe takes only 1 off this score. */
-    private static final int CELL_LOSS_SCORE = 4;
+    /**
+     * A hop that discards half of the cells passes many probes, so for this time a probe does not refute a loss. It is
+     * less than the downtime before a replacement, because a last relay can fake losses.
+     */
+    private static final long LOSS_RETENTION_MILLIS = 30_000;
 
     private static final long MIN_RETRY_INTERVAL_MILLIS = 1_000;
     private static final int CONFIRMED_FAILURES_TO_REPLACE = 4;
@@ -26,7 +29,8 @@ final class FirstHop {
     private boolean unresponsive;
     private long lateBuildCount;
     private long missedProbeCount;
-    private int lossScore;
+    private long lossyTunnelCount;
+    private long lastLossMillis = NEVER;
     private int confirmedFailureCount;
     private long lastAttemptMillis = NEVER;
     private long lastAcknowledgmentMillis = NEVER;
@@ -74,7 +78,8 @@ final class FirstHop {
     }
 
     boolean isDown() {
-        return unresponsive || lateBuildCount + MISSED_PROBE_SCORE * missedProbeCount + lossScore >= DOWN_SCORE;
+        return unresponsive
+                || lateBuildCount + MISSED_PROBE_SCORE * (missedProbeCount + lossyTunnelCount) >= DOWN_SCORE;
     }
 
     boolean isResponsive() {
@@ -87,7 +92,7 @@ final class FirstHop {
 
     /** Returns whether new tunnels must pass a full-size probe, since a hop may forward builds but discard cells. */
     boolean needsVerification() {
-        return missedProbeCount > 0 || lossScore > 0;
+        return missedProbeCount > 0 || lossyTunnelCount > 0;
     }
 
     boolean isRetryDue(long nowMillis) {
@@ -122,9 +127,11 @@ final class FirstHop {
         unresponsive = false;
     }
 
-    void recordVerification() {
+    void recordVerification(long nowMillis) {
         missedProbeCount = 0;
-        lossScore = Math.max(0, lossScore - 1);
+        if (nowMillis - lastLossMillis >= LOSS_RETENTION_MILLIS) {
+            lossyTunnelCount = 0;
+        }
     }
 
     /**
@@ -143,7 +150,8 @@ final class FirstHop {
         lateBuildCount += failure == Failure.FAILED_BUILD ? 1 : 0;
         missedProbeCount += failure == Failure.FAILED_PROBE ? 1 : 0;
         if (failure == Failure.CELL_LOSS) {
-            lossScore = Math.min(2 * CELL_LOSS_SCORE, lossScore + CELL_LOSS_SCORE);
+            lossyTunnelCount = nowMillis - lastLossMillis < LOSS_RETENTION_MILLIS ? lossyTunnelCount + 1 : 1;
+            lastLossMillis = nowMillis;
         }
     }
 }

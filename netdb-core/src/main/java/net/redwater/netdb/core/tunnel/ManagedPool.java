@@ -76,7 +76,17 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
 
     @Override
     public List<Tunnel> getTunnels() {
-        return Collections.unmodifiableList(ranking.getUsableTunnels());
+        List<OriginTunnel> usable = ranking.getUsableTunnels();
+        List<OriginTunnel> reliable = new ArrayList<>(usable);
+        return Collections.unmodifiableList(
+                reliable.removeIf(OriginTunnel::isUnreliable) && areSufficient(reliable) ? reliable : usable);
+    }
+
+    /** Returns whether {@code tunnels} can reach every replica, and have the two last relays that R6 needs. */
+    private boolean areSufficient(List<OriginTunnel> tunnels) {
+        List<TunnelPath> paths = tunnels.stream().map(OriginTunnel::getPath).toList();
+        return paths.stream().map(TunnelPath::getLastRelay).distinct().count() > 1
+                && !context.selector().shareFloodfillFirstHop(paths);
     }
 
     @Override
@@ -168,6 +178,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             ranking.getTunnels().forEach(other -> other.verifyHealth(TunnelHealth.UNVERIFIED));
         }
         maintainTunnels();
+        notifyDemands();
     }
 
     @Override
@@ -292,6 +303,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                             .thenComparing(this::isDueForReplacement)
                             .thenComparing(tunnel -> !isOnlyAlternative(tunnel))
                             .thenComparing(OriginTunnel::isCongested)
+                            .thenComparing(OriginTunnel::isUnreliable)
                             .thenComparing(tunnel -> tunnel.getPath().fallback())
                             .thenComparing(OriginTunnel::getCreationMillis));
             tunnels.remove(surplus);

@@ -21,6 +21,7 @@ import net.redwater.netdb.core.tunnel.onion.Reassembler;
 /** The origin's end of a built tunnel: sends requests as cells, and matches responses to them. */
 final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listener {
     private static final int MAX_PENDING_REQUESTS = 4096;
+    private static final long TIMEOUT_RETENTION_MILLIS = 15_000;
 
     /** How long after a refusal one of the relays is assumed to be full. */
     private static final long CONGESTION_MILLIS = 10_000;
@@ -35,6 +36,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private final Map<Integer, PendingRequest> pendingRequests = new HashMap<>();
     private final long creationMillis;
     private final long expiryMillis;
+    private long degradationMillis = FirstHop.NEVER;
     private int lastSequence;
     private int lastMessageId;
     private long refusalMillis = FirstHop.NEVER;
@@ -158,6 +160,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     @Override
     public void handleDegradation(TunnelHealth previousHealth) {
+        degradationMillis = context.getNowMillis();
         if (getHealth() == TunnelHealth.FAILED) {
             context.statistics().recordTunnelFailure();
         }
@@ -180,6 +183,12 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     TunnelHealth getHealth() {
         return monitor.getHealth();
+    }
+
+    /** Returns whether this tunnel was recently suspect, or its first hop is down. A lossy one answers now and then. */
+    boolean isUnreliable() {
+        return context.getNowMillis() - degradationMillis < TIMEOUT_RETENTION_MILLIS
+                || path.firstHop().isDown();
     }
 
     long getCreationMillis() {
@@ -228,7 +237,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         monitor.recordProbeEcho();
         context.firstHops().recordConnectivity(path);
         if (frame.payload().length == Frame.MAX_PAYLOAD_BYTES) {
-            path.firstHop().recordVerification();
+            path.firstHop().recordVerification(context.getNowMillis());
             listener.handleVerification();
         }
     }

@@ -12,7 +12,9 @@ import net.redwater.netdb.core.runtime.Clock;
  */
 final class TimeoutBackoff {
     private static final long BASE_MARGIN_MILLIS = 150;
-    private static final int MAX_EXPONENT = 4;
+
+    /** A relay can stall on purpose, and failover must still fit into an operation. */
+    private static final int MAX_EXPONENT = 3;
 
     /** Under lasting delay there is one spurious timeout per half-life, whose probes cost as much as idle probes do. */
     private static final long HALF_LIFE_MILLIS = 30_000;
@@ -30,7 +32,7 @@ final class TimeoutBackoff {
         exponent.addAmount(Math.min(1, MAX_EXPONENT - exponent.getLevel(nowMillis)), nowMillis);
     }
 
-    /** Returns the time to add to each timeout, from 0 to 2,250 ms. */
+    /** Returns the time to add to each timeout, from 0 to 1,050 ms. */
     long getMarginMillis() {
         return Math.round(BASE_MARGIN_MILLIS * (StrictMath.pow(2, exponent.getLevel(clock.getMonotonicMillis())) - 1));
     }

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -72,6 +73,23 @@ class TunnelUpkeepTest {
 
             assertThat(tunnel.getRoundTripMillis()).isEqualTo(6 * delayMillis);
         }
+    }
+
+    @Test
+    void timeoutNotifiesOperationsAndWithholdsTheTunnelEvenAfterItsLateAnswer() {
+        Tunnel tunnel = pool.getTunnels().get(0);
+        List<Boolean> offeredAtNotification = new ArrayList<>();
+        pool.addDemand(() -> offeredAtNotification.add(pool.getTunnels().contains(tunnel)));
+        fixture.network.setLossProbability(1);
+        tunnel.send(fixture.createRequest(), response -> {});
+        fixture.scheduler.runUntil(() -> !pool.getTunnels().contains(tunnel), 1_000);
+        assertThat(offeredAtNotification).containsExactly(false);
+
+        fixture.network.setLossProbability(0);
+        fixture.scheduler.advanceTime(5_000);
+        assertThat(pool.getTunnels()).doesNotContain(tunnel);
+        fixture.scheduler.advanceTime(15_000);
+        assertThat(pool.getTunnels()).contains(tunnel);
     }
 
     @Test
