@@ -77,7 +77,7 @@ final class AttemptScheduler {
     }
 
     void start(long deadlineMillis) {
-        context.retryBudget().recordOperation();
+        context.retryBudget().recordOperationStart();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
         demand = context.tunnels().addDemand(() -> {
             if ((waitingForTunnel || isLatestAttemptLost()) && !stopped) {
@@ -88,6 +88,9 @@ final class AttemptScheduler {
     }
 
     void stop() {
+        if (!stopped) {
+            context.retryBudget().recordOperationEnd();
+        }
         stopped = true;
         attemptTimer.cancel();
         deadlineTimer.cancel();
@@ -194,7 +197,7 @@ final class AttemptScheduler {
         responseCount++;
         long minDelayMillis = operation.handleResponse(attempt, request, response);
         if (stopped) {
-            context.retryBudget().recordSuccess();
+            context.retryBudget().recordSuccess(attempt.index() > 0);
             return;
         }
         Optional<OperationResult> busyResult = operation.findOverloadResult();

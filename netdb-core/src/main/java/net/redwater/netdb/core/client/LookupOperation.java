@@ -33,6 +33,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 800;
     private static final long RESULT_TIMEOUT_MILLIS = 9700;
 
+    /** A silent replica may be saturated by this key, so only every fourth attempt asks it again. */
+    private static final int SILENT_REPLICA_ATTEMPT_INTERVAL = 4;
+
     private final ClientContext context;
     private final LookupTarget target;
     private final VersionMemory.Slot versionSlot;
@@ -177,6 +180,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
         Predicate<Contact> isCounted = member -> !rolledBack && tally.hasFirmAnswer(member);
         List<Contact> targets = selectRetryCandidates(attempt, groups).stream()
                 .filter(member -> attempt.canReach(member) && !isCounted.test(member) && !tally.isProvenFaulty(member))
+                .filter(member ->
+                        attempt.index() % SILENT_REPLICA_ATTEMPT_INTERVAL == 0 || !tally.isProvenSilent(member))
                 .toList();
         Map<VersionStamp, List<Contact>> claimants = new TreeMap<>();
         for (Contact member : targets) {

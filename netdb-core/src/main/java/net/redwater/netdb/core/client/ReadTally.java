@@ -215,6 +215,12 @@ final class ReadTally {
         return states.getState(replica).reply instanceof DirectoryReply.Answer && findUnbackedClaim(replica) == null;
     }
 
+    /** Returns whether {@code replica} has never replied, and further timeouts could not change the verdict. */
+    boolean isProvenSilent(Contact replica) {
+        ReplicaState state = states.getState(replica);
+        return state.reply == null && state.isSilent(false) && state.getMissCount() >= NO_QUORUM_MISS_COUNT;
+    }
+
     /** Returns whether {@code replica} sent what no honest one would. A future date may be this clock's error. */
     boolean isProvenFaulty(Contact replica) {
         ReplicaState state = states.getState(replica);

@@ -11,6 +11,9 @@ import net.redwater.netdb.core.runtime.Clock;
 final class RetryBudget {
     private static final double BURST_RETRY_COUNT = 3;
 
+    /** One tunnel that fails or refuses takes all pending operations with it. */
+    private static final int PENDING_OPERATIONS_PER_BURST_RETRY = 8;
+
     /** These retries wait for {@code retry_after}, and an operation ends if it gets none. */
     private static final double BURST_BUSY_RETRY_COUNT = 10;
 
@@ -27,6 +30,7 @@ final class RetryBudget {
 
     private final Clock clock;
     private final LeakyBucket recentRetries;
+    private int pendingOperationCount;
     private long limitedUntilMillis = Long.MIN_VALUE;
 
     RetryBudget(Clock clock) {
@@ -34,12 +38,18 @@ final class RetryBudget {
         recentRetries = new LeakyBucket(RETRIES_PER_MILLI, clock.getMonotonicMillis());
     }
 
-    void recordOperation() {
+    void recordOperationStart() {
+        pendingOperationCount++;
         recentRetries.addAmount(-RETRIES_PER_OPERATION, clock.getMonotonicMillis());
     }
 
-    void recordSuccess() {
-        recentRetries.addAmount(-RETRIES_PER_SUCCESS, clock.getMonotonicMillis());
+    void recordOperationEnd() {
+        pendingOperationCount--;
+    }
+
+    /** A retry that succeeds also gets its token back, so the budget grows with each round trip while retries work. */
+    void recordSuccess(boolean byRetry) {
+        recentRetries.addAmount(-RETRIES_PER_SUCCESS - (byRetry ? 1 : 0), clock.getMonotonicMillis());
     }
 
     /** Records that this router's thread or a relay is overloaded. */
@@ -58,7 +68,9 @@ final class RetryBudget {
      */
     boolean acquireRetry(long elapsedMillis) {
         long nowMillis = clock.getMonotonicMillis();
-        double capacity = elapsedMillis < STARVATION_MILLIS ? BURST_RETRY_COUNT : BURST_BUSY_RETRY_COUNT;
+        double capacity = Math.max(
+                (double) pendingOperationCount / PENDING_OPERATIONS_PER_BURST_RETRY,
+                elapsedMillis < STARVATION_MILLIS ? BURST_RETRY_COUNT : BURST_BUSY_RETRY_COUNT);
         return recentRetries.addWithinCapacity(1, capacity, nowMillis) || nowMillis >= limitedUntilMillis;
     }
 }

@@ -41,9 +41,10 @@ class RetryBudgetTest {
     private int countRetriesOfHundredOperations(boolean successful) {
         int retryCount = 0;
         for (int index = 0; index < 100; index++) {
-            budget.recordOperation();
+            budget.recordOperationStart();
+            budget.recordOperationEnd();
             if (successful) {
-                budget.recordSuccess();
+                budget.recordSuccess(false);
             }
             retryCount += countAdmittedAttempts(5);
         }
@@ -56,8 +57,8 @@ class RetryBudgetTest {
         countAdmittedAttempts(100);
 
         assertThat(budget.acquireRetry(3000)).isTrue();
-        budget.recordSuccess();
-        budget.recordSuccess();
+        budget.recordSuccess(false);
+        budget.recordSuccess(false);
         assertThat(budget.acquireRetry(0)).isFalse();
     }
 

@@ -63,6 +63,31 @@ class BusyClientTest {
     }
 
     @Test
+    void burstOfLookupsThatOneTunnelRefusesSucceedsThroughAnother() {
+        fixture.publish(1);
+        DirectoryClient client = fixture.clientRouter.factory.createClient("burst", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+
+        fixture.tunnelsRefusing.set(true);
+        for (int index = 0; index < 200; index++) {
+            client.lookup(fixture.records.service.address(), results::add);
+        }
+        fixture.tunnelsRefusing.set(false);
+        fixture.advanceTime(10_000);
+
+        assertThat(results).hasSize(200).hasOnlyElementsOfType(OperationResult.Found.class);
+    }
+
+    @Test
+    void silentReplicasAreNotAskedByEveryAttempt() {
+        List<IncomingRequest> queries = new ArrayList<>();
+        fixture.getClosest().forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, queries::add));
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(queries.size() / 8).as("attempts").isBetween(3, 9);
+    }
+
+    @Test
     void publisherPaysThePriceOfAQuorumAndNotThatOfTwoHostileReplicas() {
         List<Integer> paidBits = new ArrayList<>();
         List<DirectoryFixture.Router> closest = fixture.getClosest();

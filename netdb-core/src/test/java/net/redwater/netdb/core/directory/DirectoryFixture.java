@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.ClientFactory;
@@ -48,6 +49,7 @@ final class DirectoryFixture {
             new NetworkDefinition(TestRecords.PARAMETERS, (key, wallTimeMillis) -> 0, List.of(), List.of());
     final RoutingKey routingKey =
             definition.getRoutingKey(records.crypto, records.service.address().key(), 0);
+    final AtomicBoolean tunnelsRefusing = new AtomicBoolean();
     final Router clientRouter = new Router();
     final Map<Contact, Router> floodfills = new LinkedHashMap<>();
     FloodfillTable table;
@@ -193,7 +195,8 @@ final class DirectoryFixture {
         @Override
         public List<Tunnel> getTunnels() {
             return List.of(
-                    new NamedTunnel(firstTunnelName, firstHopKeys, channel), new NamedTunnel(2, firstHopKeys, channel));
+                    new NamedTunnel(firstTunnelName, firstHopKeys, channel, tunnelsRefusing),
+                    new NamedTunnel(2, firstHopKeys, channel, tunnelsRefusing));
         }
 
         @Override
@@ -206,7 +209,8 @@ final class DirectoryFixture {
         public void close() {}
     }
 
-    private record NamedTunnel(int name, List<RecordKey> firstHopKeys, Channel channel) implements Tunnel {
+    private record NamedTunnel(int name, List<RecordKey> firstHopKeys, Channel channel, AtomicBoolean refusing)
+            implements Tunnel {
         @Override
         public long getRoundTripMillis() {
             return 0;
@@ -220,6 +224,9 @@ final class DirectoryFixture {
 
         @Override
         public Cancellable send(Request request, Consumer<Response> callback) {
+            if (refusing.get()) {
+                return channel.send(request, unused -> callback.accept(Response.RELAY_BUSY));
+            }
             int attachmentLimit = Math.min(request.attachmentLimit(), RELAY_ATTACHMENT_LIMIT);
             return channel.send(
                     new Request(
