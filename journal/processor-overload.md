@@ -89,6 +89,14 @@ Real machines then showed that a few seconds of JIT compilation on all hosts at 
 
 Shedding from 60 to 300 ms (292) and 0.9 retries per success (234) did not improve on the fourth row.
 
+An independent review then showed that the budget broke promise 1: when one tunnel refused or lost 64 concurrent lookups, 54
+ended `BUSY` on a healthy network. A retry that succeeds now gets its token back, and the burst grows with the pending operations.
+That cost little here (261).
+
+The largest gain came last. Real machines lose a fifth of their core to the hypervisor when saturated, so they have less reserve
+than they seem to. Link acknowledgments are 19% of all datagrams, and are needed only for the tail latency. A router that lags
+now sends its cells without them. With 170 µs times 2 for 12 s, that alone took the violations from 1,830 to 213.
+
 ## Result
 
 | 40 simulated hosts | Before | After |

@@ -10,7 +10,7 @@ import net.redwater.netdb.core.runtime.Environment;
  * begins while the delay is far below every timeout; see journal/processor-overload.md.
  */
 final class ProcessorAdmission {
-    private static final long TARGET_LAG_MILLIS = 20;
+    static final long TARGET_LAG_MILLIS = 20;
 
     /** The lag from which all relayed work is refused. */
     private static final long MAX_LAG_MILLIS = 120;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import net.redwater.netdb.core.overload.LeakyBucket;
+import net.redwater.netdb.core.overload.RecentLag;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
 
@@ -29,33 +30,27 @@ final class BuildScheduler {
     private static final int STARVED_BUDGET_BUILD_COUNT = 2 * BUDGET_BUILD_COUNT;
     private static final double BUDGET_BUILDS_PER_MILLI = 1.0 / 10_000;
 
-    /** A thread that is behind spends its time on lookups, and there is no budget until it has caught up for a while. */
-    private static final long MAX_OPTIONAL_BUILD_LAG_MILLIS = 20;
-
-    private static final long LAG_RETENTION_MILLIS = 2_000;
-
     private final OriginContext context;
     private final TunnelBuild.Listener listener;
     private final List<TunnelBuild> builds = new ArrayList<>();
     private final LeakyBucket recentBuilds;
+    private final RecentLag recentLag;
     private int consecutiveLateCount;
     private int consecutiveRefusalCount;
     private long lastStartMillis;
-    private long lastLagMillis = FirstHop.NEVER;
+
     private long lastFallbackMillis = FirstHop.NEVER;
 
     BuildScheduler(OriginContext context, TunnelBuild.Listener listener) {
         this.context = context;
         this.listener = listener;
+        recentLag = new RecentLag(context.environment());
         recentBuilds = new LeakyBucket(BUDGET_BUILDS_PER_MILLI, context.getNowMillis());
     }
 
     /** Returns whether the pool may start builds that it could do without. A {@code starved} pool has a reserve. */
     boolean hasBudget(boolean starved) {
-        if (context.environment().scheduler().getLagMillis() > MAX_OPTIONAL_BUILD_LAG_MILLIS) {
-            lastLagMillis = context.getNowMillis();
-        }
-        if (context.getNowMillis() - lastLagMillis < LAG_RETENTION_MILLIS) {
+        if (recentLag.wasThreadBehind()) {
             return false;
         }
         return recentBuilds.getLevel(context.getNowMillis()) + 1

@@ -2,7 +2,9 @@ package net.redwater.netdb.core.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,18 @@ class BusyTest {
 
         assertThat(network.sendDirect(request).replies()).hasSize(1);
         assertThat(network.findDatagrams(DatagramType.BUSY)).hasSize(1);
+    }
+
+    @Test
+    void laggingFloodfillRepliesOnceToARetransmittedQuery() {
+        List<Datagram> lostReplies = new ArrayList<>();
+        network.links.setFilter(datagram -> datagram.getType() != DatagramType.REPLY || !lostReplies.add(datagram));
+        network.scheduler.setLagMillis(100);
+
+        network.sendDirect(request);
+
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSizeGreaterThan(1);
+        assertThat(lostReplies).hasSize(1);
     }
 
     /** Precedes the next query by as many from the same source as the floodfill runs at once and queues. */

@@ -3,16 +3,13 @@ package net.redwater.netdb.core.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
-import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import org.junit.jupiter.api.Test;
 
 class ProcessorAdmissionTest {
     private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
-    private final ProcessorAdmission admission = new ProcessorAdmission(createEnvironment());
-    private long lagMillis;
+    private final ProcessorAdmission admission =
+            new ProcessorAdmission(network.addHost().getEnvironment());
 
     @Test
     void repeatedShortStallsShedNothing() {
@@ -32,36 +29,13 @@ class ProcessorAdmissionTest {
     }
 
     /** Offers one request per millisecond. */
-    private int countAdmitted(long newLagMillis, int requestCount) {
-        lagMillis = newLagMillis;
+    private int countAdmitted(long lagMillis, int requestCount) {
+        network.getScheduler().setLagMillis(lagMillis);
         int admittedCount = 0;
         for (int index = 0; index < requestCount; index++) {
             admittedCount += admission.admitWork() ? 1 : 0;
             network.getScheduler().advanceTime(1);
         }
         return admittedCount;
-    }
-
-    private Environment createEnvironment() {
-        Environment host = network.addHost().getEnvironment();
-        Scheduler laggingScheduler = new Scheduler() {
-            @Override
-            public Cancellable schedule(long delayMillis, Runnable task) {
-                return host.scheduler().schedule(delayMillis, task);
-            }
-
-            @Override
-            public long getLagMillis() {
-                return lagMillis;
-            }
-        };
-        return new Environment(
-                host.clock(),
-                laggingScheduler,
-                host.random(),
-                host.crypto(),
-                host.transport(),
-                host.storage(),
-                host.metrics());
     }
 }

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.testing;
 
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
@@ -83,11 +84,21 @@ public final class TestHost {
                 return scheduler.getMonotonicMillis();
             }
         };
-        Scheduler processScheduler = (delayMillis, task) -> scheduler.schedule(delayMillis, () -> {
-            if (crashCount == crashCountAtStart) {
-                task.run();
+        Scheduler processScheduler = new Scheduler() {
+            @Override
+            public Cancellable schedule(long delayMillis, Runnable task) {
+                return scheduler.schedule(delayMillis, () -> {
+                    if (crashCount == crashCountAtStart) {
+                        task.run();
+                    }
+                });
             }
-        });
+
+            @Override
+            public long getLagMillis() {
+                return scheduler.getLagMillis();
+            }
+        };
         Transport transport = (destination, datagram) -> network.sendDatagram(endpoint, destination, datagram);
         return new Environment(clock, processScheduler, random, network.getCrypto(), transport, storage, new Metrics());
     }

@@ -17,6 +17,7 @@ public final class VirtualScheduler implements Scheduler, Clock {
 
     private final TreeMap<Timer, Runnable> tasks =
             new TreeMap<>(Comparator.comparingLong(Timer::timeMillis).thenComparingLong(Timer::sequenceNumber));
+    private long lagMillis;
     private long nowMillis;
     private long nextSequenceNumber;
 
@@ -38,6 +39,16 @@ public final class VirtualScheduler implements Scheduler, Clock {
     }
 
     /** Returns how many tasks have neither run nor been cancelled. */
+    @Override
+    public long getLagMillis() {
+        return lagMillis;
+    }
+
+    /** Sets the lag that is reported. Timers still run on time. */
+    public void setLagMillis(long lagMillis) {
+        this.lagMillis = lagMillis;
+    }
+
     public int getPendingTaskCount() {
         return tasks.size();
     }

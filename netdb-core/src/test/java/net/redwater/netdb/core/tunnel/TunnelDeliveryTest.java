@@ -105,6 +105,36 @@ class TunnelDeliveryTest {
         assertThat(responses).hasSize(1000);
     }
 
+    @Test
+    void laggingRoutersSendNoAcknowledgmentsUntilTheyHaveCaughtUp() {
+        fixture.network.setDelayMillis(50);
+        Tunnel tunnel = buildTunnel();
+        fixture.scheduler.advanceTime(2_000);
+        fixture.network.getCapturedDatagrams().clear();
+
+        fixture.scheduler.setLagMillis(21);
+        fixture.awaitResponse(tunnel, fixture.createRequest());
+        fixture.scheduler.setLagMillis(0);
+        fixture.scheduler.advanceTime(2_000);
+        assertThat(fixture.getDatagrams(DatagramType.CELL)).hasSize(6);
+        assertThat(fixture.getDatagrams(DatagramType.LINK_ACK)).isEmpty();
+
+        fixture.awaitResponse(tunnel, fixture.createRequest());
+        assertThat(fixture.getDatagrams(DatagramType.LINK_ACK)).isNotEmpty();
+    }
+
+    @Test
+    void relaysWithAStandingQueueRefuseRequests() {
+        Tunnel tunnel = buildTunnel();
+        fixture.scheduler.setLagMillis(120);
+
+        assertThat(fixture.awaitResponse(tunnel, fixture.createRequest()).relayBusy())
+                .isFalse();
+        fixture.scheduler.advanceTime(200);
+        assertThat(fixture.awaitResponse(tunnel, fixture.createRequest()).relayBusy())
+                .isTrue();
+    }
+
     private Tunnel buildTunnel() {
         return fixture.createClientPool().getTunnels().get(0);
     }

@@ -59,9 +59,14 @@ public final class Link {
 
     /** Sends a cell whose body has one of the {@link CellSizes}. Drops it if the peer is not validated (R13). */
     public void sendCell(int sequence, byte[] body) {
-        if (peerValidated) {
-            LinkPacket packet = new LinkPacket(DatagramType.CELL, takeAcknowledgment(), sequence, body);
-            sendQueue.sendDatagram(sequence, codec.encode(packet));
+        if (!peerValidated) {
+            return;
+        }
+        if (table.shouldSendUnreliably()) {
+            sendOnce(new LinkPacket(DatagramType.CELL, takeAcknowledgment().markUnreliable(), sequence, body));
+        } else {
+            sendQueue.sendDatagram(
+                    sequence, codec.encode(new LinkPacket(DatagramType.CELL, takeAcknowledgment(), sequence, body)));
         }
     }
 
@@ -100,25 +105,32 @@ public final class Link {
         peerValidated = true;
         sendQueue.handleAcknowledgment(packet.acknowledgment(), nowMillis);
         if (packet.type() == DatagramType.CELL) {
-            handleCell(packet.sequence(), packet.body(), nowMillis);
+            handleCell(packet, nowMillis);
         } else if (packet.type() == DatagramType.LINK_CLOSE) {
             listener.handleClose(this);
         }
     }
 
-    private void handleCell(int sequence, byte[] body, long nowMillis) {
+    private void handleCell(LinkPacket cell, long nowMillis) {
+        int sequence = cell.sequence();
         if (sequence > window.getHighestSequence()) {
             highestSequenceArrivalMillis = nowMillis;
         }
         boolean accepted = window.acceptSequence(sequence);
         // Duplicates are acknowledged too, because the first acknowledgment may have been lost.
+        if (!cell.acknowledgment().unreliable()) {
+            acknowledgeCell(sequence, nowMillis);
+        }
+        if (accepted) {
+            listener.handleCell(this, sequence, cell.body());
+        }
+    }
+
+    private void acknowledgeCell(int sequence, long nowMillis) {
         if (window.getHighestSequence() - sequence > MAX_UNACKNOWLEDGED_CELLS) {
             sendControl(DatagramType.LINK_ACK, window.createAcknowledgment(sequence, 0));
         } else {
             scheduleAcknowledgment(nowMillis);
-        }
-        if (accepted) {
-            listener.handleCell(this, sequence, body);
         }
     }
 
@@ -142,9 +154,11 @@ public final class Link {
     }
 
     private void sendControl(DatagramType type, Acknowledgment acknowledgment) {
-        table.getEnvironment()
-                .transport()
-                .send(id.peer(), codec.encode(LinkPacket.createControl(type, acknowledgment)));
+        sendOnce(LinkPacket.createControl(type, acknowledgment));
+    }
+
+    private void sendOnce(LinkPacket packet) {
+        table.getEnvironment().transport().send(id.peer(), codec.encode(packet));
     }
 
     private long getNowMillis() {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel.link;
 
 import java.util.HashMap;
 import java.util.Map;
+import net.redwater.netdb.core.overload.RecentLag;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -11,6 +12,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 public final class LinkTable {
     private final Environment environment;
     private final RetransmissionLimits retransmissionLimits;
+    private final RecentLag recentLag;
     private final Map<LinkId, Receiver> receivers = new HashMap<>();
 
     /** The state machine that currently owns a link. */
@@ -21,6 +23,7 @@ public final class LinkTable {
 
     public LinkTable(Environment environment) {
         this.environment = environment;
+        recentLag = new RecentLag(environment);
         retransmissionLimits = new RetransmissionLimits(environment.metrics());
     }
 
@@ -47,6 +50,11 @@ public final class LinkTable {
 
     void removeReceiver(LinkId id) {
         receivers.remove(id);
+    }
+
+    /** Acknowledgments are a fifth of all datagrams, so a busy router leaves the repair of losses to the origins. */
+    boolean shouldSendUnreliably() {
+        return recentLag.wasThreadBehind();
     }
 
     Environment getEnvironment() {

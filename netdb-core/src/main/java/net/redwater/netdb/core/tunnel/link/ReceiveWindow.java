@@ -39,7 +39,7 @@ final class ReceiveWindow {
                 bitmap |= 1 << bit;
             }
         }
-        return new Acknowledgment(sequence, delayMillis, bitmap);
+        return new Acknowledgment(sequence, delayMillis, bitmap, false);
     }
 
     private boolean containsSequence(int sequence) {

@@ -118,11 +118,9 @@ public final class RelayService {
 
     /** Returns whether a forward cell gets time and bandwidth, for itself and for what it causes. */
     boolean admitCell(Flow flow, int bodyBytes) {
-        // A full-size cell may be a probe, whose refusal would cost more, a rebuild, than relaying it does.
-        boolean hasTime = bodyBytes == CellSizes.MAX_BODY_BYTES
-                || exchange.getLoadControl().admitRelayedWork();
         // Large cells carry stores, which cost more than lookups and can wait.
-        boolean admitted = hasTime && flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
+        boolean admitted = exchange.getLoadControl().admitRelayedWork()
+                && flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
         if (!admitted) {
             refusedCellCounter.increment();
         }
