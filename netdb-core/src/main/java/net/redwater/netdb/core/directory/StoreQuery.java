@@ -32,7 +32,7 @@ public record StoreQuery(
         AWAIT_FLOOD(1),
         /** It asks for the upload and does not flood it, because the sender serves every replica. */
         UPLOAD_ONLY(2),
-        /** The query contains the record, which is not flooded either. */
+        /** The query, which must be a flood, contains the record. */
         INLINE(3);
 
         private final int code;
@@ -55,7 +55,9 @@ public record StoreQuery(
         ByteReader reader = RequestType.createReader(payload);
         RoutingKey routingKey = RoutingKey.read(reader);
         VersionStamp stamp = VersionStamp.read(reader);
-        Delivery delivery = Delivery.values()[reader.readBoundedU8("delivery", Delivery.INLINE.code)];
+        // An upload validates its sender's address, which a publisher must not be able to avoid.
+        Delivery maxDelivery = RequestType.of(payload) == RequestType.FLOOD ? Delivery.INLINE : Delivery.UPLOAD_ONLY;
+        Delivery delivery = Delivery.values()[reader.readBoundedU8("delivery", maxDelivery.code)];
         byte[] inlineRecord = delivery == Delivery.INLINE ? reader.readSizedBytes() : null;
         long workNonce = reader.getRemaining() == 0 ? 0 : reader.readLong();
         reader.requireEnd();

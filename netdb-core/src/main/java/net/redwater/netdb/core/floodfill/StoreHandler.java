@@ -99,7 +99,14 @@ final class StoreHandler implements RequestHandler {
     /** Returns how long to wait for the record from another sender, before asking that of {@code waiter} for it. */
     private long getDeferralMillis(Waiter waiter) {
         return switch (waiter.query.delivery()) {
-            case UPLOAD_AND_FLOOD -> isCongested() || pricing.getLoadPriceBits() > 0 ? UPLOAD_DEFERRAL_MILLIS : 0;
+            case UPLOAD_AND_FLOOD -> {
+                if (pricing.getLoadPriceBits() > 0
+                        || loadControl.getShare(TrafficClass.FLOOD).isFull()) {
+                    // It may have to refuse the store, which must not precede another candidate's flood.
+                    yield FLOOD_TIMEOUT_MILLIS;
+                }
+                yield isCongested() ? UPLOAD_DEFERRAL_MILLIS : 0;
+            }
             case AWAIT_FLOOD -> FLOOD_TIMEOUT_MILLIS;
             case UPLOAD_ONLY -> waiters.hasFlood(waiter.query) ? UPLOAD_DEFERRAL_MILLIS : 0;
             case INLINE -> 0;
@@ -114,16 +121,7 @@ final class StoreHandler implements RequestHandler {
             refuseAsBusy(waiter, 0);
             return false;
         }
-        // A store needs no bandwidth of this replica for a flood if another replica floods it.
-        int priceBits = missing
-                ? getPriceBits(
-                        query,
-                        isBacklogged()
-                                || (waiter.fromPublisher
-                                        && loadControl
-                                                .getShare(TrafficClass.STORE)
-                                                .isFull()))
-                : 0;
+        int priceBits = missing ? pricing.getPriceBits(query.routingKey(), isQueryCostly(waiter)) : 0;
         if (!isPaid(query, priceBits)) {
             refuseAsBusy(waiter, priceBits);
             return false;
@@ -140,8 +138,11 @@ final class StoreHandler implements RequestHandler {
         return admitted;
     }
 
-    private int getPriceBits(StoreQuery query, boolean addsLoad) {
-        return Math.max(addsLoad ? pricing.getLoadPriceBits() : 0, pricing.getSpacePriceBits(query.routingKey()));
+    /** Returns whether even a query whose record arrives from another replica must pay the load price. */
+    private boolean isQueryCostly(Waiter waiter) {
+        return isBacklogged()
+                || (waiter.fromPublisher
+                        && loadControl.getShare(TrafficClass.STORE).isFull());
     }
 
     private boolean isPaid(StoreQuery query, int priceBits) {
@@ -161,7 +162,7 @@ final class StoreHandler implements RequestHandler {
             pricing.recordOverload();
         }
         if (waiters.removeWaiter(waiter)) {
-            refuseAsBusy(waiter, getPriceBits(waiter.query, true));
+            refuseAsBusy(waiter, pricing.getPriceBits(waiter.query.routingKey(), true));
         }
         return false;
     }
@@ -171,8 +172,7 @@ final class StoreHandler implements RequestHandler {
     }
 
     private boolean isCongested() {
-        return loadControl.getQueueDelayMillis() >= CONGESTED_DELAY_MILLIS
-                || loadControl.getShare(TrafficClass.FLOOD).isFull();
+        return loadControl.getQueueDelayMillis() >= CONGESTED_DELAY_MILLIS;
     }
 
     private void acquireRecordIfMissing(Waiter waiter) {

@@ -48,8 +48,12 @@ final class StorePricing {
         return decayCount >= MAX_DECAY_COUNT || raisedBits - decayCount < MIN_BITS ? 0 : raisedBits - (int) decayCount;
     }
 
+    int getPriceBits(RoutingKey routingKey, boolean addsLoad) {
+        return Math.max(addsLoad ? getLoadPriceBits() : 0, getSpacePriceBits(routingKey));
+    }
+
     /** Returns the price of the space for {@code routingKey}: nothing for a key that is held, and most for the last. */
-    int getSpacePriceBits(RoutingKey routingKey) {
+    private int getSpacePriceBits(RoutingKey routingKey) {
         double scarcity = (Math.min(1, store.getOccupancy()) - MAX_FREE_OCCUPANCY) / (1 - MAX_FREE_OCCUPANCY);
         return scarcity <= 0 || store.findRecord(routingKey) != null
                 ? 0

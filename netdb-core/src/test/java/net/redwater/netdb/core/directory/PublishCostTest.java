@@ -1,14 +1,18 @@
 package net.redwater.netdb.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +35,18 @@ class PublishCostTest {
 
         assertThat(types).filteredOn(DatagramType.UPLOAD_REQUEST::equals).hasSize(4);
         assertThat(types).containsOnlyOnce(DatagramType.UPLOAD);
+    }
+
+    @Test
+    void onlyAFloodMayContainItsRecord() {
+        byte[] record = new byte[StoreQuery.MAX_INLINE_RECORD_BYTES];
+        StoreQuery query = new StoreQuery(fixture.routingKey, new VersionStamp(1, 2), 3).withInlineRecord(record);
+        byte[] floodPayload = query.encode(RequestType.FLOOD);
+
+        assertThat(floodPayload).hasSizeLessThanOrEqualTo(Request.MAX_PAYLOAD_BYTES);
+        assertThat(StoreQuery.decode(floodPayload)).usingRecursiveComparison().isEqualTo(query);
+        assertThatThrownBy(() -> StoreQuery.decode(query.encode(RequestType.STORE)))
+                .isInstanceOf(MalformedMessageException.class);
     }
 
     @Test

@@ -98,6 +98,20 @@ class RelayOverloadTest {
     }
 
     @Test
+    void twoCongestedTunnelsAreBothReplaced() {
+        TunnelPool pool = network.createClientPool();
+        List<Tunnel> congestedTunnels = pool.getTunnels().subList(0, 2);
+        for (Tunnel tunnel : congestedTunnels) {
+            fillUplink(network.getRelay(tunnel, 2));
+            network.awaitResponse(tunnel, network.createRequest());
+        }
+
+        network.scheduler.advanceTime(500);
+
+        assertThat(pool.getTunnels()).hasSize(4).doesNotContainAnyElementsOf(congestedTunnels);
+    }
+
+    @Test
     void fullFirstHopsAreBypassed() {
         TunnelPool pool = network.createClientPool();
         Set<RecordKey> firstHops = TunnelTestNetwork.getFirstHopKeys(pool);

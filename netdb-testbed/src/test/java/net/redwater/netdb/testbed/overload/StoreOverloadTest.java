@@ -57,6 +57,23 @@ class StoreOverloadTest {
     }
 
     @Test
+    void replicasWithoutBandwidthForFloodsConfirmWhatOthersFlood() {
+        LimitedNetwork fixture = new LimitedNetwork(8, 64_000, NodeOptions.DEFAULT_MAX_RECORD_COUNT);
+        LimitedNetwork.restartRouter(
+                fixture.floodfills.get(0), NodeOptions.UNLIMITED_BANDWIDTH, NodeOptions.DEFAULT_MAX_RECORD_COUNT);
+        fixture.network.advanceTime(8000);
+        StoreFlood stores = new StoreFlood(fixture, 1);
+
+        // An eighth of the floods would take three quarters of a limited uplink. The replies fit its reservation.
+        fixture.runLoads(4_000, new Load(50, stores::sendStore));
+        fixture.network.advanceTime(2000);
+
+        assertThat(stores.confirmations.values())
+                .filteredOn(replicas -> replicas.size() >= 6)
+                .hasSizeGreaterThanOrEqualTo(190);
+    }
+
+    @Test
     void scarceSpaceHasAPriceThatAPublisherPays() {
         LimitedNetwork fixture = new LimitedNetwork(8, NodeOptions.UNLIMITED_BANDWIDTH, SMALL_RECORD_LIMIT);
         StoreFlood flood = fillRecordStores(fixture);
