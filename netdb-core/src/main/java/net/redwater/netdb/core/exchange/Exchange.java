@@ -88,7 +88,7 @@ public final class Exchange {
      */
     public void relay(byte[] encodedRequest, Flow flow, Consumer<byte[]> responseConsumer) {
         FanOutPlan plan = FanOutPlan.decode(encodedRequest).limitAttachments(MAX_RELAYED_ATTACHMENTS);
-        boolean admitted = relayedRequestCount < MAX_RELAYED_REQUESTS;
+        boolean admitted = canRelay();
         relayedRequestCount++;
         FanOut fanOut = new FanOut(
                 environment,

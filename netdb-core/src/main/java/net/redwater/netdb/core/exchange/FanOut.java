@@ -2,7 +2,6 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import net.redwater.netdb.core.crypto.CryptoSuite;
@@ -30,8 +29,7 @@ final class FanOut implements Cancellable {
     private final FanOutPlan plan;
     private final @Nullable Flow relayFlow;
     private final Consumer<FanOutResult> callback;
-    private final @Nullable Endpoint[] endpoints;
-    private final @Nullable SentQuery[] queries;
+    private final QuerySender queries;
     private final QuerySchedule schedule;
     private final AttachmentFetcher attachments;
     private final @Nullable UploadSender uploads;
@@ -41,10 +39,6 @@ final class FanOut implements Cancellable {
     private Cancellable timer = Cancellable.NONE;
     private long timerAtMillis = FanOutTiming.NEVER;
     private boolean finished;
-    private int hotKeyMask;
-
-    /** Whether a target is overloaded, so that the attachment is not worth its bytes until a quorum has answered. */
-    private boolean pullDeferred;
 
     /**
      * {@code endpointResolver} maps a target's index to its endpoint, or to null if it must not be queried.
@@ -62,22 +56,13 @@ final class FanOut implements Cancellable {
         this.plan = plan;
         this.relayFlow = relayFlow;
         this.callback = callback;
-        int targetCount = plan.targets().size();
-        endpoints = new Endpoint[targetCount];
-        queries = new SentQuery[targetCount];
-        int resolvedMask = 0;
-        for (int index = 0; index < targetCount; index++) {
-            endpoints[index] = endpointResolver.apply(index);
-            resolvedMask |= endpoints[index] == null ? 0 : 1 << index;
-        }
+        queries = new QuerySender(environment, dispatcher, this, plan, endpointResolver, relayFlow);
         long nowMillis = environment.clock().getMonotonicMillis();
         FanOutTiming timing =
                 FanOutTiming.create(dispatcher.getDelayEstimator().getHedgeDelayMillis(), plan.timeoutMillis());
-        schedule = new QuerySchedule(plan, resolvedMask, timing, nowMillis);
+        schedule = new QuerySchedule(plan, queries.getResolvedMask(), timing, nowMillis);
         attachments = new AttachmentFetcher(environment.transport(), plan, timing);
-        uploads = plan.upload() == null
-                ? null
-                : new UploadSender(environment.transport(), relayFlow, plan.upload(), plan.uploadToAll(), targetCount);
+        uploads = plan.upload() == null ? null : new UploadSender(environment.transport(), relayFlow, plan);
         timeoutAtMillis = nowMillis + plan.timeoutMillis();
     }
 
@@ -97,11 +82,7 @@ final class FanOut implements Cancellable {
         }
         finished = true;
         timer.cancel();
-        for (SentQuery query : queries) {
-            if (query != null) {
-                dispatcher.removeQuery(query);
-            }
-        }
+        queries.removeQueries();
     }
 
     void handleReply(SentQuery query, ReplyDatagram reply) {
@@ -115,6 +96,7 @@ final class FanOut implements Cancellable {
         if (!schedule.recordReply(query.getTargetBit(), reply.refused())) {
             return;
         }
+        queries.recordReply(query);
         replies.add(new FanOutResult.SealedReply(query.targetIndex(), reply.nonce(), reply.ciphertext(), null));
         if (reply.hasAttachment()) {
             attachments.addOffer(query, reply, environment.clock().getMonotonicMillis());
@@ -129,10 +111,8 @@ final class FanOut implements Cancellable {
     }
 
     void handleBusy(SentQuery query, BusyDatagram busy) {
-        if (busy.retryAfterMillis() == Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS) {
-            hotKeyMask |= query.getTargetBit();
-        }
-        if (acceptsRefusals() && schedule.recordReply(query.getTargetBit(), true)) {
+        queries.recordBusy(query, busy);
+        if (queries.acceptsRefusals() && schedule.recordReply(query.getTargetBit(), true)) {
             if (uploads != null) {
                 uploads.removeRequest(query.targetIndex());
             }
@@ -164,7 +144,7 @@ final class FanOut implements Cancellable {
             deliverResult(schedule.hasSilentTarget() && nowMillis - timeoutAtMillis <= MAX_TIMER_LAG_MILLIS);
             return;
         }
-        if (!pullDeferred || !attachments.isIdle() || schedule.areRulesMet()) {
+        if (!isPullDeferred()) {
             attachments.sendDuePulls(nowMillis);
         }
         if (repliesComplete && attachments.isIdle()) {
@@ -178,7 +158,7 @@ final class FanOut implements Cancellable {
         long deadlineMillis = Math.min(timeoutAtMillis, attachments.getNextDeadlineMillis());
         if (!repliesComplete) {
             for (int dueMask = schedule.pollDueTargets(nowMillis); dueMask != 0; dueMask &= dueMask - 1) {
-                sendQuery(Integer.numberOfTrailingZeros(dueMask), nowMillis);
+                queries.sendQuery(Integer.numberOfTrailingZeros(dueMask), nowMillis);
             }
             deadlineMillis = Math.min(deadlineMillis, schedule.getNextDeadlineMillis());
         }
@@ -197,94 +177,29 @@ final class FanOut implements Cancellable {
     /**
      * Overloaded targets omit most refusals, so one refusal among several missing answers stands for all. The origin
      * then gains more from an early response than from retransmissions. Only a first attempt has spares; later
-     * ones run their course, so that they can still establish silence (R6).
+     * ones continue until the timeout, so that they can still establish silence (R6).
      */
     private boolean shouldYieldToOverload() {
-        return relayFlow != null
-                && uploads == null
+        return isRelayedRead()
                 && plan.spareMask() != 0
                 && schedule.countUnansweredQueries() >= MIN_OVERLOADED_TARGET_COUNT
-                && !findRefusals().isEmpty();
+                && !queries.findRefusals().isEmpty();
     }
 
-    private void sendQuery(int targetIndex, long nowMillis) {
-        SentQuery previousQuery = queries[targetIndex];
-        if (previousQuery != null) {
-            if (mayRetransmit(previousQuery)) {
-                chargeQuery(previousQuery);
-                dispatcher.retransmitQuery(previousQuery);
-            }
-            return;
-        }
-        QueryDatagram datagram = new QueryDatagram(
-                dispatcher.generateQueryId(),
-                plan.ephemeralKey(),
-                plan.targets().get(targetIndex).ciphertext());
-        SentQuery query =
-                new SentQuery(this, targetIndex, Objects.requireNonNull(endpoints[targetIndex]), datagram, nowMillis);
-        queries[targetIndex] = query;
-        pullDeferred |= mayDeferPull() && findRetryAfterMillis(query) != null;
-        chargeQuery(query);
-        dispatcher.sendQuery(query);
-    }
-
-    /** A relay leaves the retry to the origin, and spares can replace a target. A probe keeps retransmitting instead. */
-    private boolean acceptsRefusals() {
-        return relayFlow != null || plan.spareMask() != 0;
-    }
-
-    /** Probes need every chance, and uploads are repaired by retransmission, so only reads are limited. */
-    private boolean mayRetransmit(SentQuery query) {
-        if (!acceptsRefusals() || uploads != null) {
-            return true;
-        }
-        // The query to an overloaded target was probably shed and not lost. A retry must still establish silence (R6).
-        return findRetryAfterMillis(query) == null
-                && (plan.spareMask() == 0
-                        || dispatcher.getRetransmissionBudget().acquireRetransmission());
-    }
-
-    /** An origin that asks for several attachments, or sets no rules, needs them even without a quorum. */
-    private boolean mayDeferPull() {
-        return plan.spareMask() != 0
-                || (relayFlow != null
-                        && uploads == null
+    /**
+     * If a target is overloaded, the attachment is not worth its bytes until a quorum has answered. An origin that asks for
+     * several attachments, or sets no rules, needs them even without a quorum.
+     */
+    private boolean isPullDeferred() {
+        boolean needsQuorum = plan.spareMask() != 0
+                || (isRelayedRead()
                         && plan.attachmentLimit() == 1
                         && !plan.rules().isEmpty());
+        return needsQuorum && queries.hasQueriedBusyTarget() && attachments.isIdle() && !schedule.areRulesMet();
     }
 
-    private void chargeQuery(SentQuery query) {
-        if (relayFlow != null) {
-            relayFlow.chargeDatagram(query.datagram().getLength());
-        }
-    }
-
-    private @Nullable Integer findRetryAfterMillis(SentQuery query) {
-        return dispatcher
-                .getBusyTargets()
-                .findRetryAfterMillis(query.endpoint(), environment.clock().getMonotonicMillis());
-    }
-
-    /** Returns the queried targets without a reply that are known to be overloaded. */
-    private List<FanOutResult.Refusal> findRefusals() {
-        int replyMask = 0;
-        for (FanOutResult.SealedReply reply : replies) {
-            replyMask |= 1 << reply.targetIndex();
-        }
-        List<FanOutResult.Refusal> refusals = new ArrayList<>();
-        for (SentQuery query : queries) {
-            if (query != null && (replyMask & query.getTargetBit()) == 0) {
-                Integer retryAfterMillis = findRetryAfterMillis(query);
-                if (retryAfterMillis != null) {
-                    refusals.add(new FanOutResult.Refusal(
-                            query.targetIndex(),
-                            (hotKeyMask & query.getTargetBit()) == 0
-                                    ? retryAfterMillis
-                                    : Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS));
-                }
-            }
-        }
-        return refusals;
+    private boolean isRelayedRead() {
+        return relayFlow != null && uploads == null;
     }
 
     private void deliverResult(boolean timedOut) {
@@ -296,6 +211,6 @@ final class FanOut implements Cancellable {
                 attachments.findAttachment(reply.targetIndex())));
         // Targets that waited for an upload that this relay withheld were not silent.
         boolean throttled = uploads != null && uploads.wasThrottled();
-        callback.accept(new FanOutResult(replies, findRefusals(), timedOut && !throttled));
+        callback.accept(new FanOutResult(replies, queries.findRefusals(), timedOut && !throttled));
     }
 }

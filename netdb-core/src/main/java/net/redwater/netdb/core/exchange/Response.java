@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The authentic replies to a {@link Request}, at most one per target.
  *
  * @param refusals the targets that the fan-out reports as overloaded; they neither answered nor were silent
- * @param timedOut whether the fan-out gave up on missing replies with its rules unmet, having asked every target that
+ * @param timedOut whether the fan-out stopped waiting for missing replies with its rules unmet, having asked every target that
  *     it knows, spares included; only then does a missing reply suggest that its target is silent
  * @param relayBusy whether the tunnel had no bandwidth for the request, so that it says nothing about any target
  */

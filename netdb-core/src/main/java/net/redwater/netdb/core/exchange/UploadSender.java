@@ -3,6 +3,7 @@ package net.redwater.netdb.core.exchange;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -31,12 +32,12 @@ final class UploadSender {
 
     private record WaitingTarget(SentQuery query, FragmentRequest request) {}
 
-    UploadSender(Transport transport, @Nullable Flow relayFlow, byte[] upload, boolean uploadToAll, int targetCount) {
+    UploadSender(Transport transport, @Nullable Flow relayFlow, FanOutPlan plan) {
         this.transport = transport;
         this.relayFlow = relayFlow;
-        this.upload = upload;
-        this.uploadToAll = uploadToAll;
-        copyCountByIndex = new int[targetCount];
+        upload = Objects.requireNonNull(plan.upload());
+        uploadToAll = plan.uploadToAll();
+        copyCountByIndex = new int[plan.targets().size()];
     }
 
     void addRequest(SentQuery query, FragmentRequest request) {
