@@ -1,8 +1,5 @@
 package net.redwater.netdb.core.client;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -20,12 +17,6 @@ final class AttemptScheduler {
     private static final long RETRY_DELAY_MILLIS = 400;
     private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 24;
-
-    /** Relays shed all work at half this lag, so beyond it this router's own operations are the cause. */
-    private static final long MAX_ATTEMPT_LAG_MILLIS = 250;
-
-    /** No tunnel with a shorter round trip counts as stalled. */
-    private static final long PLAUSIBLE_ROUND_TRIP_MILLIS = 700;
 
     private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
@@ -60,30 +51,26 @@ final class AttemptScheduler {
 
     private final ClientContext context;
     private final Operation operation;
-    private final List<SentAttempt> sentAttempts = new ArrayList<>(2);
+    private final SentAttempts attempts;
+    private final AttemptThrottle throttle;
     private Cancellable demand = Cancellable.NONE;
     private Cancellable attemptTimer = Cancellable.NONE;
     private Cancellable deadlineTimer = Cancellable.NONE;
     private boolean waitingForTunnel;
     private boolean stopped;
     private int responseCount;
-    private long lastAttemptMillis;
-    private boolean overloadSeen;
-    private boolean retryAcquired;
 
     AttemptScheduler(ClientContext context, Operation operation) {
         this.context = context;
         this.operation = operation;
+        attempts = new SentAttempts(context.tunnels());
+        throttle = new AttemptThrottle(context.environment(), context.retryBudget());
     }
 
     void start(long deadlineMillis) {
         context.retryBudget().recordOperationStart();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
-        demand = context.tunnels().addDemand(() -> {
-            if ((waitingForTunnel || isLatestAttemptLost()) && !stopped) {
-                sendAttempt();
-            }
-        });
+        demand = context.tunnels().addDemand(this::handlePoolChange);
         sendAttempt();
     }
 
@@ -94,7 +81,7 @@ final class AttemptScheduler {
         stopped = true;
         attemptTimer.cancel();
         deadlineTimer.cancel();
-        sentAttempts.forEach(sent -> sent.request.cancel());
+        attempts.cancelRequests();
         demand.cancel();
     }
 
@@ -109,12 +96,12 @@ final class AttemptScheduler {
 
     /** Returns whether an overload explains why no replica has been heard, so that asking more of them would not help. */
     boolean isBlockedByOverload() {
-        return overloadSeen && responseCount == 0;
+        return throttle.hasSeenOverload() && responseCount == 0;
     }
 
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
-        if (overloadSeen) {
+        if (throttle.hasSeenOverload()) {
             return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
         }
         String message;
@@ -125,9 +112,17 @@ final class AttemptScheduler {
         } else if (!context.membership().isReady()) {
             message = "this router has no current floodfill table";
         } else {
-            message = sentAttempts.isEmpty() ? "no tunnel could be built" : "no tunnel delivered a response";
+            message = attempts.getCount() == 0 ? "no tunnel could be built" : "no tunnel delivered a response";
         }
         return new OperationResult.Unavailable(message);
+    }
+
+    /** A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier. */
+    private void handlePoolChange() {
+        boolean attemptLost = attempts.getCount() < MAX_ATTEMPT_COUNT && attempts.isLatestLost();
+        if (!stopped && (waitingForTunnel || attemptLost)) {
+            sendAttempt();
+        }
     }
 
     private void sendAttempt() {
@@ -135,34 +130,25 @@ final class AttemptScheduler {
             scheduleAttempt(operation.getEarliestAttemptMillis() - context.getMonotonicMillis());
             return;
         }
-        if (context.environment().scheduler().isOverloaded()) {
-            recordOverload();
-        }
-        if (context.environment().scheduler().getLagMillis() > MAX_ATTEMPT_LAG_MILLIS) {
+        if (!throttle.checkThreadLag()) {
             scheduleAttempt(context.environment().random().nextLong(RETRY_DELAY_MILLIS));
             return;
         }
-        Tunnel tunnel = operation.isTableUsable() ? selectTunnel() : null;
+        Tunnel tunnel = operation.isTableUsable() ? attempts.selectTunnel() : null;
         waitingForTunnel = tunnel == null;
         if (tunnel == null) {
             scheduleAttempt(POLL_INTERVAL_MILLIS);
-            return;
-        }
-        if (!sentAttempts.isEmpty()
-                && !retryAcquired
-                && !context.retryBudget().acquireRetry(context.getMonotonicMillis() - lastAttemptMillis)) {
+        } else if (throttle.acquireAttempt(attempts.getCount())) {
+            sendRequest(attempts.addAttempt(tunnel, context.getMonotonicMillis()));
+        } else {
             scheduleAttempt(RETRY_DELAY_MILLIS);
-            return;
         }
-        retryAcquired = false;
-        lastAttemptMillis = context.getMonotonicMillis();
-        Attempt attempt =
-                new Attempt(sentAttempts.size(), tunnel, context.getMonotonicMillis(), getHedgeRoundTripMillis(tunnel));
-        SentAttempt sent = new SentAttempt(tunnel);
-        sentAttempts.add(sent);
+    }
+
+    private void sendRequest(Attempt attempt) {
         Request request = operation.createRequest(attempt);
         if (request == null) {
-            sent.answered = true;
+            attempts.markAnswered(attempt);
             scheduleRetry(0);
             return;
         }
@@ -170,30 +156,15 @@ final class AttemptScheduler {
                 + operation.getHedgeDelayMillis(attempt)
                 + context.environment().scheduler().estimateQueueingMillis(TunnelLimits.RELAY_COUNT)
                 + attempt.index() * POLL_INTERVAL_MILLIS);
-        sent.request = tunnel.send(request, response -> {
-            sent.answered = true;
-            if (response.relayBusy()) {
-                recordOverload();
-                scheduleRetry(0);
-            } else {
-                handleResponse(attempt, request, response);
-            }
-        });
-    }
-
-    /** A relay that stalls probes inflates its tunnel's round trip, and would otherwise leave time for few attempts. */
-    private long getHedgeRoundTripMillis(Tunnel tunnel) {
-        long roundTripMillis = tunnel.getRoundTripMillis();
-        if (roundTripMillis > PLAUSIBLE_ROUND_TRIP_MILLIS) {
-            for (Tunnel other : context.tunnels().getTunnels()) {
-                roundTripMillis = Math.min(
-                        roundTripMillis, Math.max(PLAUSIBLE_ROUND_TRIP_MILLIS, 2 * other.getRoundTripMillis()));
-            }
-        }
-        return roundTripMillis;
+        attempts.sendRequest(attempt, request, response -> handleResponse(attempt, request, response));
     }
 
     private void handleResponse(Attempt attempt, Request request, Response response) {
+        if (response.relayBusy()) {
+            throttle.recordOverload();
+            scheduleRetry(0);
+            return;
+        }
         responseCount++;
         long minDelayMillis = operation.handleResponse(attempt, request, response);
         if (stopped) {
@@ -201,74 +172,23 @@ final class AttemptScheduler {
             return;
         }
         Optional<OperationResult> busyResult = operation.findOverloadResult();
-        retryAcquired = busyResult.isPresent() && context.retryBudget().acquireRetryAfterBusy();
-        if (busyResult.isPresent() && !retryAcquired) {
+        throttle.clearReservation();
+        if (busyResult.isPresent() && !throttle.reserveRetryAfterBusy()) {
             operation.finish(busyResult.get());
         } else {
             scheduleRetry(minDelayMillis);
         }
     }
 
-    private void recordOverload() {
-        overloadSeen = true;
-        context.retryBudget().recordOverload();
-    }
-
-    /** Returns whether a new tunnel is worth trying at once, instead of awaiting the latest attempt. */
-    private boolean isLatestAttemptLost() {
-        int attemptCount = sentAttempts.size();
-        if (attemptCount == 0 || attemptCount >= MAX_ATTEMPT_COUNT) {
-            return false;
-        }
-        SentAttempt latest = sentAttempts.get(attemptCount - 1);
-        // A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier.
-        return !latest.answered && !context.tunnels().getTunnels().contains(latest.tunnel);
-    }
-
     private void scheduleRetry(long minDelayMillis) {
         scheduleAttempt(
-                Math.max(minDelayMillis, sentAttempts.size() < IMMEDIATE_ATTEMPT_COUNT ? 0 : RETRY_DELAY_MILLIS));
+                Math.max(minDelayMillis, attempts.getCount() < IMMEDIATE_ATTEMPT_COUNT ? 0 : RETRY_DELAY_MILLIS));
     }
 
     private void scheduleAttempt(long delayMillis) {
         attemptTimer.cancel();
-        if (!stopped && sentAttempts.size() < MAX_ATTEMPT_COUNT) {
+        if (!stopped && attempts.getCount() < MAX_ATTEMPT_COUNT) {
             attemptTimer = context.schedule(delayMillis, this::sendAttempt);
-        }
-    }
-
-    /** Returns the pool's first tunnel among those that have the least in common with earlier attempts. */
-    private @Nullable Tunnel selectTunnel() {
-        Tunnel selected = null;
-        int selectedPenalty = Integer.MAX_VALUE;
-        for (Tunnel tunnel : context.tunnels().getTunnels()) {
-            int penalty = 0;
-            for (SentAttempt sent : sentAttempts) {
-                penalty += sent.getPenalty(tunnel);
-            }
-            if (penalty < selectedPenalty) {
-                selected = tunnel;
-                selectedPenalty = penalty;
-            }
-        }
-        return selected;
-    }
-
-    private static final class SentAttempt {
-        final Tunnel tunnel;
-        Cancellable request = Cancellable.NONE;
-        boolean answered;
-
-        SentAttempt(Tunnel tunnel) {
-            this.tunnel = tunnel;
-        }
-
-        /** Reusing a tunnel is worse than sharing a relay, and both are worse if it has not answered. */
-        int getPenalty(Tunnel candidate) {
-            int overlap = candidate.equals(tunnel)
-                    ? 3
-                    : Collections.disjoint(candidate.getRelayKeys(), tunnel.getRelayKeys()) ? 0 : 1;
-            return answered ? overlap : 2 * overlap;
         }
     }
 }

@@ -11,7 +11,7 @@ import net.redwater.netdb.core.runtime.Clock;
 final class RetryBudget {
     private static final double BURST_RETRY_COUNT = 3;
 
-    /** One tunnel that fails or refuses takes all pending operations with it. */
+    /** One tunnel that fails or refuses affects all pending operations at once. */
     private static final int PENDING_OPERATIONS_PER_BURST_RETRY = 8;
 
     /** These retries wait for {@code retry_after}, and an operation ends if it gets none. */
