@@ -7,7 +7,7 @@ public sealed interface Failure extends LookupResult, PublishResult {
     /** Describes the cause for an operator. It names no key or address, so it can be logged. */
     String message();
 
-    /** The replicas or this router are overloaded; try again after {@code retryAfter}. */
+    /** This router, its relays or the replicas are overloaded; try again after {@code retryAfter}. */
     record Busy(Duration retryAfter, String message) implements Failure {}
 
     /** Too few replicas were reached in time, or the router was closed. */

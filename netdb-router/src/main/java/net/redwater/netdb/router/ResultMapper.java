@@ -31,7 +31,9 @@ final class ResultMapper {
 
     private static Failure toFailure(OperationResult result) {
         if (result instanceof OperationResult.Busy busy) {
-            return new Failure.Busy(Duration.ofMillis(busy.retryAfterMillis()), "the record's replicas are overloaded");
+            return new Failure.Busy(
+                    Duration.ofMillis(busy.retryAfterMillis()),
+                    "this router, its relays or the replicas are overloaded");
         }
         if (result instanceof OperationResult.Rejected rejected) {
             return new Failure.Rejected(rejected.reason().getDescription());

@@ -42,7 +42,7 @@ public sealed interface OperationResult {
         }
     }
 
-    /** Too many replicas are overloaded. A publish may still have reached some of them. */
+    /** This router, its relays or too many replicas are overloaded. A publish may still have reached some replicas. */
     record Busy(long retryAfterMillis) implements OperationResult {
         @Override
         public Status getStatus() {

@@ -12,7 +12,7 @@ public interface Scheduler {
     /** Runs {@code task} once after {@code delayMillis}, and never before this call returns. */
     Cancellable schedule(long delayMillis, Runnable task);
 
-    /** Returns how late timers have recently run. That is 0 in virtual time. */
+    /** Returns how late timers have recently run. That is 0 on a host whose computation takes no time. */
     default long getLagMillis() {
         return 0;
     }

@@ -161,7 +161,7 @@ final class HostileFloodfill {
         }
     }
 
-    /** Delays every datagram that the honest handler sends for the request. */
+    /** Delays the honest handler's reply, refusal or upload request. An announcement of an attachment is not delayed. */
     private final class StalledRequest extends ForwardingRequest {
         private final long delayMillis;
 
