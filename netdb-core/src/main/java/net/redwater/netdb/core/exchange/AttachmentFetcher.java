@@ -98,6 +98,16 @@ final class AttachmentFetcher {
         return nextDeadlineMillis == FanOutTiming.NEVER;
     }
 
+    /** Returns whether attachments have been announced, and all of them are late. */
+    boolean areAllOverdue(long nowMillis) {
+        for (Offer offer : offers) {
+            if (!isOverdue(offer, nowMillis)) {
+                return false;
+            }
+        }
+        return !offers.isEmpty() && fetchedCount == 0;
+    }
+
     long getNextDeadlineMillis() {
         return nextDeadlineMillis;
     }
@@ -118,8 +128,11 @@ final class AttachmentFetcher {
 
     /** A target that announces an attachment and stalls must not hold back as many as the first rule asks for. */
     private boolean isAbandoned(Offer offer, long nowMillis) {
+        return fetchedCount >= requiredCount && isOverdue(offer, nowMillis);
+    }
+
+    private static boolean isOverdue(Offer offer, long nowMillis) {
         return offer.announced
-                && fetchedCount >= requiredCount
                 && offer.pullCount > 0
                 && (offer.pullCount > 1 || nowMillis >= offer.pulledAtMillis + offer.hedgeDelayMillis);
     }

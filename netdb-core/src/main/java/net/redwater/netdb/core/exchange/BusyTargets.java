@@ -13,9 +13,6 @@ final class BusyTargets {
     static final long RETENTION_MILLIS = 8000;
     private static final int MAX_TARGET_COUNT = 256;
 
-    /** A notice stands for the refusals of other keys too, so it must not call them hot. */
-    private static final int MIN_RETRY_AFTER_MILLIS = 500;
-
     private final Map<Endpoint, Notice> notices = new BoundedMap<>(MAX_TARGET_COUNT);
 
     private record Notice(int retryAfterMillis, long expiresAtMillis) {}
@@ -23,8 +20,7 @@ final class BusyTargets {
     void addTarget(Endpoint endpoint, int retryAfterMillis, long nowMillis) {
         // Removed first, so that the entry becomes the newest.
         notices.remove(endpoint);
-        notices.put(
-                endpoint, new Notice(Math.max(MIN_RETRY_AFTER_MILLIS, retryAfterMillis), nowMillis + RETENTION_MILLIS));
+        notices.put(endpoint, new Notice(retryAfterMillis, nowMillis + RETENTION_MILLIS));
     }
 
     /** Returns the latest {@code retry_after} of {@code endpoint}, or null if it has not been busy recently. */

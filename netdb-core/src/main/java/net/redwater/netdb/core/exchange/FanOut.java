@@ -157,10 +157,10 @@ final class FanOut implements Cancellable {
         }
         long deadlineMillis = Math.min(timeoutAtMillis, attachments.getNextDeadlineMillis());
         if (!repliesComplete) {
-            for (int dueMask = schedule.pollDueTargets(nowMillis); dueMask != 0; dueMask &= dueMask - 1) {
-                queries.sendQuery(Integer.numberOfTrailingZeros(dueMask), nowMillis);
-            }
+            queries.sendQueries(schedule.pollDueTargets(nowMillis), nowMillis);
             deadlineMillis = Math.min(deadlineMillis, schedule.getNextDeadlineMillis());
+        } else if (attachments.areAllOverdue(nowMillis)) {
+            queries.sendQueries(schedule.pollReplacement(), nowMillis);
         }
         if (uploads != null) {
             uploads.sendDueUploads(nowMillis);

@@ -17,6 +17,7 @@ final class QuerySchedule {
     private int repliedMask;
     private int answeredMask;
     private int retransmissionCount;
+    private boolean replacementSent;
     private long hedgeAtMillis = FanOutTiming.NEVER;
     private long retransmitAtMillis;
 
@@ -92,6 +93,14 @@ final class QuerySchedule {
         }
         sentMask |= dueMask;
         return dueMask;
+    }
+
+    /** Returns a spare for targets that have replied but do not deliver, once, and records it as sent. Otherwise 0. */
+    int pollReplacement() {
+        int replacementBit = replacementSent ? 0 : Integer.lowestOneBit(resolvedMask & ~sentMask);
+        replacementSent = true;
+        sentMask |= replacementBit;
+        return replacementBit;
     }
 
     boolean isRetransmissionDue(long nowMillis) {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Transmits the queries of one fan-out, and tracks which of their targets have refused them with BUSY. */
 final class QuerySender {
+    private static final int MIN_RETRY_AFTER_MILLIS = 500;
+
     private final Environment environment;
     private final FanOutDispatcher dispatcher;
     private final FanOut fanOut;
@@ -72,9 +74,11 @@ final class QuerySender {
             }
             Integer retryAfterMillis = findRetryAfterMillis(query);
             if (retryAfterMillis != null) {
-                boolean hotKey = (hotKeyMask & query.getTargetBit()) != 0;
+                // An earlier BUSY may have been for another key, unless no target answers this one either.
+                boolean mayBeHot = replyMask == 0 || (hotKeyMask & query.getTargetBit()) != 0;
                 refusals.add(new FanOutResult.Refusal(
-                        query.targetIndex(), hotKey ? Response.Refusal.HOT_KEY_RETRY_AFTER_MILLIS : retryAfterMillis));
+                        query.targetIndex(),
+                        mayBeHot ? retryAfterMillis : Math.max(MIN_RETRY_AFTER_MILLIS, retryAfterMillis)));
             }
         }
         return refusals;
@@ -89,7 +93,13 @@ final class QuerySender {
         }
     }
 
-    void sendQuery(int targetIndex, long nowMillis) {
+    void sendQueries(int targetMask, long nowMillis) {
+        for (int mask = targetMask; mask != 0; mask &= mask - 1) {
+            sendQuery(Integer.numberOfTrailingZeros(mask), nowMillis);
+        }
+    }
+
+    private void sendQuery(int targetIndex, long nowMillis) {
         SentQuery previousQuery = queries[targetIndex];
         if (previousQuery != null) {
             if (mayRetransmit(previousQuery)) {

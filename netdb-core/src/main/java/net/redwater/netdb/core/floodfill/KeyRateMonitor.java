@@ -6,10 +6,8 @@ import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.Endpoint;
 
-/** Estimates the lookup rates of frequent keys over the last second, whether the lookups are direct or proxied. */
+/** Estimates the lookup rates of frequent keys over a sliding window, whether the lookups are direct or proxied. */
 final class KeyRateMonitor {
-    private static final long WINDOW_MILLIS = 1000;
-
     /** A key at any significant share of the queries is among the first of a window, and then stays. */
     private static final int MAX_KEY_COUNT = 256;
 
@@ -22,16 +20,18 @@ final class KeyRateMonitor {
         final Map<Endpoint, Integer> countsByProxy = new HashMap<>();
         int previousCount;
         int currentCount;
-        double minRate;
+        double minCount;
     }
 
-    private final int limitPerSecond;
+    private final int windowMillis;
+    private final long limitPerWindow;
     private final Map<RoutingKey, Entry> entries = new HashMap<>();
     private long windowIndex;
 
     /** {@code limitPerSecond} is the rate above which a key is hot. */
-    KeyRateMonitor(int limitPerSecond) {
-        this.limitPerSecond = limitPerSecond;
+    KeyRateMonitor(int limitPerSecond, int windowMillis) {
+        this.windowMillis = windowMillis;
+        limitPerWindow = (long) limitPerSecond * windowMillis / 1000;
     }
 
     /** Counts a direct lookup, and returns its key's lookups per second. */
@@ -47,20 +47,26 @@ final class KeyRateMonitor {
         Entry entry = getEntry(routingKey, nowMillis);
         int acceptedCount = 0;
         if (entry.countsByProxy.size() < 2 * Referral.MAX_PROXY_COUNT) {
-            acceptedCount = Math.min(claimedCount, limitPerSecond - entry.countsByProxy.getOrDefault(proxy, 0));
+            acceptedCount = (int) Math.min(claimedCount, limitPerWindow - entry.countsByProxy.getOrDefault(proxy, 0));
             entry.countsByProxy.merge(proxy, acceptedCount, Integer::sum);
         }
         return addLookups(entry, acceptedCount, nowMillis);
     }
 
-    private static double addLookups(Entry entry, int count, long nowMillis) {
+    double getRate(RoutingKey routingKey, long nowMillis) {
+        return addLookups(getEntry(routingKey, nowMillis), 0, nowMillis);
+    }
+
+    private double addLookups(Entry entry, int count, long nowMillis) {
         entry.currentCount += count;
-        double elapsedFraction = (double) Math.floorMod(nowMillis, WINDOW_MILLIS) / WINDOW_MILLIS;
-        return Math.max(entry.minRate, entry.currentCount + entry.previousCount * (1 - elapsedFraction));
+        double elapsedFraction = (double) Math.floorMod(nowMillis, windowMillis) / windowMillis;
+        return Math.max(entry.minCount, entry.currentCount + entry.previousCount * (1 - elapsedFraction))
+                * 1000
+                / windowMillis;
     }
 
     private Entry getEntry(RoutingKey routingKey, long nowMillis) {
-        advanceWindow(Math.floorDiv(nowMillis, WINDOW_MILLIS));
+        advanceWindow(Math.floorDiv(nowMillis, windowMillis));
         return entries.size() < MAX_KEY_COUNT || entries.containsKey(routingKey)
                 ? entries.computeIfAbsent(routingKey, unused -> new Entry())
                 : new Entry();
@@ -72,9 +78,9 @@ final class KeyRateMonitor {
         }
         entries.values()
                 .removeIf(entry ->
-                        currentIndex != windowIndex + 1 || entry.currentCount < limitPerSecond * MIN_RETAINED_FRACTION);
+                        currentIndex != windowIndex + 1 || entry.currentCount < limitPerWindow * MIN_RETAINED_FRACTION);
         for (Entry entry : entries.values()) {
-            entry.minRate = DECAY_PER_WINDOW * Math.max(entry.minRate, entry.currentCount);
+            entry.minCount = DECAY_PER_WINDOW * Math.max(entry.minCount, entry.currentCount);
             entry.previousCount = entry.currentCount;
             entry.currentCount = 0;
             entry.countsByProxy.clear();

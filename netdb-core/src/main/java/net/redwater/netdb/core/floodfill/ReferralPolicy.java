@@ -24,6 +24,14 @@ final class ReferralPolicy {
     /** Other keys and stores share a congested uplink, so a key is hot at this fraction of the usual rate. */
     private static final double CONGESTED_RATE_FRACTION = 0.25;
 
+    private static final int ANSWERS_PER_RETRY = 2;
+
+    /** A busy proxy reports its lookups at least this often. */
+    private static final int RATE_WINDOW_MILLIS = 1000;
+
+    /** Shedding has to begin before a sudden crowd has filled the uplink's queue. */
+    private static final int DIRECT_RATE_WINDOW_MILLIS = 200;
+
     /** In a smaller table there are too few proxies to do better than the replicas. */
     private static final int MIN_SHEDDING_TABLE_SIZE = 48;
 
@@ -40,18 +48,19 @@ final class ReferralPolicy {
         this.loadControl = loadControl;
         this.membership = membership;
         this.capacity = capacity;
-        rateMonitor = new KeyRateMonitor(capacity.getDirectRate());
-        directRateMonitor = new KeyRateMonitor(capacity.getDirectRate());
+        rateMonitor = new KeyRateMonitor(capacity.getDirectRate(), RATE_WINDOW_MILLIS);
+        directRateMonitor = new KeyRateMonitor(capacity.getDirectRate(), DIRECT_RATE_WINDOW_MILLIS);
     }
 
     /** Counts a direct lookup of {@code record}, which is null for a missing key, and returns the referral for it. */
     Referral recordLookup(RoutingKey routingKey, @Nullable SignedRecord record) {
-        return createReferral(rateMonitor.recordLookup(routingKey, clock.getMonotonicMillis()), record);
+        return createReferral(routingKey, rateMonitor.recordLookup(routingKey, clock.getMonotonicMillis()), record);
     }
 
     /** Counts the lookups that {@code proxy} reports, and returns the referral for its batch. */
     Referral recordAttestQuery(AttestQuery query, Endpoint proxy, @Nullable SignedRecord record) {
         return createReferral(
+                query.challenge().routingKey(),
                 rateMonitor.recordProxiedLookups(
                         query.challenge().routingKey(), proxy, query.lookupCount(), clock.getMonotonicMillis()),
                 record);
@@ -77,13 +86,15 @@ final class ReferralPolicy {
      * At n times the limit, an n-th of the limit stays direct. So a key just above the limit is hardly slowed, and the
      * direct lookups of a hotter one make room for its attestations.
      */
-    private Referral createReferral(double lookupsPerSecond, @Nullable SignedRecord record) {
+    private Referral createReferral(RoutingKey routingKey, double lookupsPerSecond, @Nullable SignedRecord record) {
         double loadFactor = lookupsPerSecond / capacity.getDirectRate() / (isCongested() ? CONGESTED_RATE_FRACTION : 1);
         if (loadFactor <= 1) {
             return Referral.NONE;
         }
         double proxiedFraction = 1 - 1 / (loadFactor * loadFactor);
-        double proxyCount = lookupsPerSecond
+        // Direct lookups that congestion fails come to the proxies as retries, on top of a crowd that may be growing.
+        double retriesPerSecond = isCongested() ? directRateMonitor.getRate(routingKey, clock.getMonotonicMillis()) : 0;
+        double proxyCount = (lookupsPerSecond + ANSWERS_PER_RETRY * retriesPerSecond)
                 * proxiedFraction
                 / capacity.getPlannedProxyRate(record == null ? 0 : record.getBytes().length);
         int proxiedPercent = (int) Math.round(100 * proxiedFraction);

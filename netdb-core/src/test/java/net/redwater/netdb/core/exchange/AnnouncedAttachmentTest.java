@@ -42,6 +42,15 @@ class AnnouncedAttachmentTest {
     }
 
     @Test
+    void spareReplacesATargetThatAnnouncesAndStalls() {
+        network.setHandler(1, incoming -> incoming.announceAttachment(100));
+
+        assertThat(network.sendRelayed(request).replies())
+                .extracting(Response.Reply::attachment)
+                .containsExactly(null, attachment);
+    }
+
+    @Test
     void stalledSurplusAttachmentIsAbandonedOnceItIsLate() {
         network.setHandler(1, incoming -> incoming.announceAttachment(DELAY_MILLIS));
 
@@ -56,7 +65,7 @@ class AnnouncedAttachmentTest {
     void attachmentIsNotSentWithoutAPull() {
         network.links.setFilter(datagram -> datagram.getType() != DatagramType.PULL);
 
-        assertThat(network.sendRelayed(request).replies()).hasSize(1);
+        assertThat(network.sendRelayed(request).replies()).hasSize(2);
         assertThat(network.findDatagrams(DatagramType.ATTACHMENT)).isEmpty();
     }
 }

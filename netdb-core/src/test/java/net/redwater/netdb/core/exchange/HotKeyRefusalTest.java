@@ -15,15 +15,20 @@ class HotKeyRefusalTest {
     }
 
     @Test
-    void onlyTheShedQueryIsReportedAsHot() {
+    void omittedRefusalsAreReportedAsHotOnlyIfNoTargetAnswers() {
         Response shed = network.sendRelayed(network.createLookup());
         network.setHandler(8, request -> {});
         Response unanswered = network.sendRelayed(network.createLookup());
+        network.setHandler(1, request -> request.reply(new byte[0], null));
+        Response answered = network.sendRelayed(network.createLookup());
 
         assertThat(shed.refusals())
                 .extracting(Response.Refusal::retryAfterMillis)
                 .containsOnly(0);
         assertThat(unanswered.refusals())
+                .extracting(Response.Refusal::retryAfterMillis)
+                .containsOnly(0);
+        assertThat(answered.refusals())
                 .extracting(Response.Refusal::retryAfterMillis)
                 .containsOnly(500);
     }

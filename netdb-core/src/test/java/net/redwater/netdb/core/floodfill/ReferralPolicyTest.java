@@ -55,17 +55,17 @@ class ReferralPolicyTest {
         assertThat(recordLookups(100).isHot()).isFalse();
         congestUplink();
 
-        assertThat(recordLookups(1).proxiedPercent()).isEqualTo(80);
+        assertThat(recordLookups(1)).isEqualTo(new Referral(13, 80));
     }
 
     @Test
     void shedsOnlyDirectLookupsAboveTwiceTheLimitWhileCongested() {
         congestUplink();
-        assertThat(IntStream.range(0, 400).filter(index -> policy.shouldShedLookup(KEY)))
-                .hasSize(400 - 2 * 182);
+        assertThat(IntStream.range(0, 100).filter(index -> policy.shouldShedLookup(KEY)))
+                .hasSize(100 - 2 * 182 / 5);
 
         network.getScheduler().advanceTime(1000);
-        assertThat(IntStream.range(0, 400).filter(index -> policy.shouldShedLookup(KEY)))
+        assertThat(IntStream.range(0, 100).filter(index -> policy.shouldShedLookup(KEY)))
                 .isEmpty();
     }
 
@@ -78,6 +78,7 @@ class ReferralPolicyTest {
     private Referral recordLookups(int count) {
         for (int index = 1; index < count; index++) {
             policy.recordLookup(KEY, null);
+            policy.shouldShedLookup(KEY);
         }
         return policy.recordLookup(KEY, null);
     }
