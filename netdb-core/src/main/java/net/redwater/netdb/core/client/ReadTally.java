@@ -53,7 +53,7 @@ final class ReadTally {
 
     void recordResponse(Attempt attempt, Request request, Response response) {
         answeredAttempts.add(attempt);
-        states.recordResponse(attempt, request, response);
+        states.recordResponse(attempt, request, response, this::hasFirmAnswer);
         int attachmentCount = 0;
         for (Response.Reply reply : response.replies()) {
             if (reply.attachment() != null) {

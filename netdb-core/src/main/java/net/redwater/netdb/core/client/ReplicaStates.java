@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Request;
@@ -27,8 +28,11 @@ final class ReplicaStates {
         return states.computeIfAbsent(replica.routerKey(), unused -> new ReplicaState());
     }
 
-    /** Records each reply, except where a later attempt's has overtaken it, and a miss for each that timed out. */
-    void recordResponse(Attempt attempt, Request request, Response response) {
+    /**
+     * Records each reply, except where a later attempt's has overtaken it, and a miss for each that timed out. A refusal is
+     * not authenticated, so it replaces no earlier reply that satisfies {@code isCounted}.
+     */
+    void recordResponse(Attempt attempt, Request request, Response response, Predicate<Contact> isCounted) {
         for (Response.Reply reply : response.replies()) {
             ReplicaState state = getState(reply.floodfill());
             state.recordReply(attempt, DirectoryReply.decode(reply.payload()));
@@ -39,8 +43,7 @@ final class ReplicaStates {
         for (Response.Refusal refusal : response.refusals()) {
             ReplicaState state = getState(refusal.floodfill());
             state.clearMisses();
-            // It is not authenticated, so it does not replace what the replica itself has confirmed.
-            if (!(state.reply instanceof DirectoryReply.Stored)
+            if (!isCounted.test(refusal.floodfill())
                     && (state.reply == null || attempt.startMillis() >= state.attemptStartMillis)) {
                 state.reply = new DirectoryReply.Busy(refusal.retryAfterMillis());
             }

@@ -169,7 +169,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     @Override
     public long handleResponse(Attempt attempt, Request request, Response response) {
-        states.recordResponse(attempt, request, response);
+        states.recordResponse(
+                attempt, request, response, replica -> states.getState(replica).reply instanceof DirectoryReply.Stored);
         SignedRecord newerRecord = listener.isLatestPublish() ? findNewerRecord(attempt, response) : null;
         ReplicaGroups groups = getGroups();
         if (newerRecord != null) {

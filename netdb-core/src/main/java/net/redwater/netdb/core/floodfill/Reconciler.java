@@ -140,7 +140,7 @@ final class Reconciler {
                 Response.Reply reply =
                         response.replies().isEmpty() ? null : response.replies().get(0);
                 if (reply == null) {
-                    callback.accept(Outcome.FAILED);
+                    callback.accept(response.refusals().isEmpty() ? Outcome.FAILED : Outcome.REFUSED);
                 } else if (Arrays.equals(reply.payload(), ReconciliationHandler.NOTHING_ATTACHED)) {
                     attachmentHandler.accept(new ByteReader(new byte[0]));
                 } else if (Arrays.equals(reply.payload(), ReconciliationHandler.ATTACHED)

@@ -12,7 +12,6 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
-import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 
@@ -27,14 +26,7 @@ class BusyClientTest {
                 .forEach(router -> router.handlerOverrides.put(
                         RequestType.LOOKUP,
                         request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false).encode(), null)));
-        closest.subList(3, 8)
-                .forEach(router -> router.host.setReceiver((source, query) -> {
-                    if (source.equals(fixture.clientRouter.contact.endpoint())) {
-                        byte[] busy = {(byte) DatagramType.BUSY.getCode(), query[1], query[2], query[3], query[4], 7};
-                        router.host.getEnvironment().transport().send(source, busy);
-                        router.host.crashProcess();
-                    }
-                }));
+        closest.subList(3, 8).forEach(router -> router.refuseOneQueryAndStop(fixture.clientRouter));
 
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.Busy(700));
     }

@@ -14,6 +14,7 @@ import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -163,7 +164,8 @@ class ClientTest {
     void singleResponseWithoutWitnessesSufficesAtTheTimeout() {
         fixture.publish(1);
         closest.subList(0, 3).forEach(router -> router.host.crashProcess());
-        fixture.clientRouter.channel = limitToOneRequest(fixture.clientRouter.channel);
+        fixture.clientRouter.channel =
+                limitToOneRequest(fixture.clientRouter.channel, (request, callback) -> Cancellable.NONE);
 
         assertFound(1, false);
     }
@@ -175,6 +177,24 @@ class ClientTest {
         closest.subList(5, 8).forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, refusal));
 
         assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void refusalsThatALastRelayReportsEraseNoAnswer() {
+        fixture.publish(1);
+        closest.subList(0, 3).forEach(router -> router.host.crashProcess());
+        Response forged = new Response(
+                List.of(),
+                closest.stream()
+                        .map(router -> new Response.Refusal(router.contact, 100))
+                        .toList(),
+                false,
+                false);
+        fixture.clientRouter.channel = limitToOneRequest(
+                fixture.clientRouter.channel,
+                (request, callback) -> fixture.network.getScheduler().schedule(10, () -> callback.accept(forged)));
+
+        assertFound(1, false);
     }
 
     @Test
@@ -291,9 +311,9 @@ class ClientTest {
         return fixture.network.getScheduler().getWallTimeMillis() - startMillis;
     }
 
-    private static Channel limitToOneRequest(Channel channel) {
+    private static Channel limitToOneRequest(Channel channel, Channel laterChannel) {
         AtomicBoolean used = new AtomicBoolean();
-        return (request, callback) -> used.getAndSet(true) ? Cancellable.NONE : channel.send(request, callback);
+        return (request, callback) -> (used.getAndSet(true) ? laterChannel : channel).send(request, callback);
     }
 
     private void serveEverywhere(SignedRecord record) {

@@ -177,6 +177,17 @@ final class DirectoryFixture {
             return table;
         }
 
+        /** Sends {@code requester} one BUSY datagram and nothing after it, like a floodfill that omits most refusals. */
+        void refuseOneQueryAndStop(Router requester) {
+            host.setReceiver((source, query) -> {
+                if (source.equals(requester.contact.endpoint())) {
+                    byte[] busy = {(byte) DatagramType.BUSY.getCode(), query[1], query[2], query[3], query[4], 7};
+                    host.getEnvironment().transport().send(source, busy);
+                    host.crashProcess();
+                }
+            });
+        }
+
         void setIsolated(boolean nowIsolated) {
             isolated = nowIsolated;
             listener.run();
