@@ -62,9 +62,10 @@ Each row has a test in which the check fails.
 | A new floodfill counted as faulty for 25 s and twice the skew beyond its probation | It is never faulty. Its admission is uncertain as a readmission is. | As above. |
 | Promise 3: a replica that missed a store, once 3 of the 8 were faulty | Only if, besides, no healthy one of the 8 closest held the record throughout the 60 s. | There is nobody to copy from. |
 
-One allowance is new. A reader with fewer than 3 running routers outside NAT on its side (seed 262) has no tunnel, and R11
+Two allowances are new. A reader with fewer than 3 running routers outside NAT on its side (seed 262) has no tunnel, and R11
 forbids asking directly, so no implementation can answer. Only `BUSY` and `UNAVAILABLE` are excused there, and counted under
-`outside_precondition`. A stale answer, `NOT_FOUND` or a call that never ends is still a violation.
+`outside_precondition`. A stale answer, `NOT_FOUND` or a call that never ends is still a violation. The same holds for a new
+router that has had only one founder to ask (seed 2849), since the design requires a majority of several seeds.
 
 The first version of the rule for cut-off readers demanded too much (seeds 2310, 4686 and 5070). Six of the closest were down
 during an unconfirmed save, and restarted inside a later partition. To their side, that run is the same as one without the

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.function.Predicate;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The precondition of promise 1 for one lookup, judged from its reader's side of any partition. */
 final class LookupPrecondition {
     private static final int TUNNEL_RELAY_COUNT = 3;
+    private static final int MIN_TABLE_SOURCE_COUNT = 2;
 
     private final GroundTruth truth;
     private final Operation lookup;
@@ -38,10 +40,11 @@ final class LookupPrecondition {
                 startMicros, save -> cutOffMicros == FaultInterval.NEVER || !isBeyondPartition(save, key));
     }
 
-    /** Returns whether the reader ran throughout the lookup, and did not fail it for lack of any possible tunnel (R11). */
+    /** Returns whether the reader ran throughout the lookup, and did not fail it for lack of any possible table or tunnel (R11). */
     boolean holdsForReader() {
         boolean refused = lookup.outcome() == Outcome.BUSY || lookup.outcome() == Outcome.UNAVAILABLE;
-        return !reader.isStopped(lookup.scheduledMicros(), lookup.endMicros()) && (!refused || isTunnelPossible());
+        return !reader.isStopped(lookup.scheduledMicros(), lookup.endMicros())
+                && (!refused || (isTablePossible() && isTunnelPossible()));
     }
 
     boolean holdsForReplicas(Neighborhood neighborhood, Operation save) {
@@ -59,13 +62,14 @@ final class LookupPrecondition {
         }
         return !save.outcome().isConfirmed()
                 && key.getNeighborhoodAt(lookup.getStartWallTimeMillis()).getClosest(cutOffMicros).stream()
-                        .allMatch(replica -> isFaultyForReader(replica) || isOutOfContactSince(replica, save));
+                        .allMatch(replica ->
+                                isFaultyForReader(replica) || isOutOfContactSince(replica, save.endMicros()));
     }
 
-    /** Returns whether {@code replica} has been down or cut off without a break from {@code save} until the lookup. */
-    private boolean isOutOfContactSince(RouterTimeline replica, Operation save) {
+    /** Returns whether {@code replica} has been down or cut off without a break from {@code sinceMicros} until the lookup. */
+    private boolean isOutOfContactSince(RouterTimeline replica, long sinceMicros) {
         return replica.listOutages().stream()
-                .anyMatch(outage -> outage.contains(save.endMicros()) && outage.contains(startMicros));
+                .anyMatch(outage -> outage.contains(sinceMicros) && outage.contains(startMicros));
     }
 
     private boolean isFaultyForReader(RouterTimeline replica) {
@@ -75,13 +79,21 @@ final class LookupPrecondition {
                         || isSeparatedFrom(replica.index(), startMicros - FaultInterval.RECOVERY_MICROS, endMicros);
     }
 
+    /** A new router must not take its table from a single floodfill, which could then choose its replicas and relays. */
+    private boolean isTablePossible() {
+        long joinMicros = truth.getReachability().joinMicros().applyAsLong(reader.index());
+        return hasRouters(
+                MIN_TABLE_SOURCE_COUNT, founder -> founder.isListedAt(0) && !isOutOfContactSince(founder, joinMicros));
+    }
+
     private boolean isTunnelPossible() {
-        return truth.getRouters().stream()
-                        .filter(relay ->
-                                truth.getReachability().canRelay(relay, reader.index(), startMicros, endMicros))
-                        .limit(TUNNEL_RELAY_COUNT)
-                        .count()
-                == TUNNEL_RELAY_COUNT;
+        return hasRouters(
+                TUNNEL_RELAY_COUNT,
+                relay -> truth.getReachability().canRelay(relay, reader.index(), startMicros, endMicros));
+    }
+
+    private boolean hasRouters(int minCount, Predicate<RouterTimeline> filter) {
+        return truth.getRouters().stream().filter(filter).limit(minCount).count() == minCount;
     }
 
     private boolean isSeparatedFrom(int routerIndex, long fromMicros, long untilMicros) {

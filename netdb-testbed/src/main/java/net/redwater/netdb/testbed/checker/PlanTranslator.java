@@ -41,10 +41,8 @@ final class PlanTranslator {
                 plan.getPartitions().stream()
                         .map(group -> new Reachability.Partition(toPeriod(group.interval()), group.memberIndexes()))
                         .toList(),
-                routerIndex -> {
-                    PlannedRouter router = plan.getRouters().get(routerIndex);
-                    return router.isFirewalled() ? FaultInterval.NEVER : getJoinMicros(router);
-                });
+                routerIndex -> getJoinMicros(plan.getRouters().get(routerIndex)),
+                routerIndex -> plan.getRouters().get(routerIndex).isFirewalled());
     }
 
     AdmissionDelay createAdmissionDelay(long probationMillis) {

@@ -2,14 +2,15 @@ package net.redwater.netdb.testbed.checker;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /**
  * Which routers can exchange datagrams, and which can be hops of a tunnel.
  *
- * @param relayStartMicros maps a router index to its first start, or to {@link FaultInterval#NEVER} behind NAT
+ * @param joinMicros maps a router index to its first start, which is 0 for the initial routers
  */
-record Reachability(List<Partition> partitions, IntToLongFunction relayStartMicros) {
+record Reachability(List<Partition> partitions, IntToLongFunction joinMicros, IntPredicate isFirewalled) {
     /** A period in which no datagram passes between the members and the other routers. */
     record Partition(Period period, BitSet memberIndexes) {}
 
@@ -28,7 +29,8 @@ record Reachability(List<Partition> partitions, IntToLongFunction relayStartMicr
     /** Returns whether {@code relay} can be a hop of the origin's tunnels throughout the range. */
     boolean canRelay(RouterTimeline relay, int originIndex, long startMicros, long endMicros) {
         return relay.index() != originIndex
-                && relayStartMicros.applyAsLong(relay.index()) <= startMicros
+                && !isFirewalled.test(relay.index())
+                && joinMicros.applyAsLong(relay.index()) <= startMicros
                 && !relay.isStopped(startMicros, endMicros)
                 && !areSeparated(originIndex, relay.index(), startMicros, endMicros);
     }

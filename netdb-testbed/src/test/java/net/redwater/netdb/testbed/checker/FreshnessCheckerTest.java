@@ -181,6 +181,18 @@ class FreshnessCheckerTest {
     }
 
     @Test
+    void exemptsOnlyTheRefusalsOfANewReaderUntilASecondFounderReturns() {
+        run.setEstablishedSecond(0, IntStream.range(0, 21).toArray());
+        run.addFault(CRASHED, 15, 40, 21, 22);
+        run.setReaderJoinSecond(20);
+        run.addLookup(25, UNAVAILABLE);
+        run.addLookup(30, new OperationResult.NotFound(false));
+        run.addLookup(45, UNAVAILABLE);
+        assertThat(run.listFindings())
+                .containsExactly(FindingKind.PROMISE_1, FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
     void coversACutOffReaderOnlyIfItReachesSixOfTheClosest() {
         run.addPartition(15, 30, 0, 1, 2, 3, 4, 5, SyntheticRun.READER);
         run.addPartition(45, 60, 0, 1, 2, 3, 4, SyntheticRun.READER);

@@ -49,6 +49,7 @@ final class SyntheticRun {
 
     private final List<RouterTimeline> routers = new ArrayList<>();
     private final List<Reachability.Partition> partitions = new ArrayList<>();
+    private final long[] joinMicros = new long[READER + 1];
     private long nowMicros;
     private final HostHistory history = new HostHistory(() -> nowMicros);
 
@@ -102,6 +103,10 @@ final class SyntheticRun {
                             Period.at(toMicros(second)),
                             routers.get(index).faults()));
         }
+    }
+
+    void setReaderJoinSecond(double second) {
+        joinMicros[READER] = toMicros(second);
     }
 
     void setJoinSecond(double second, int... routerIndexes) {
@@ -171,7 +176,8 @@ final class SyntheticRun {
         return new HistoryChecker(
                         new GroundTruth(
                                 routers,
-                                new Reachability(partitions, routerIndex -> 0),
+                                new Reachability(
+                                        partitions, routerIndex -> joinMicros[routerIndex], routerIndex -> false),
                                 new AdmissionDelay(0, 0),
                                 KEY_SPACE,
                                 host.getPublishes()),
