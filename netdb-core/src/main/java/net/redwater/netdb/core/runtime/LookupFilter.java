@@ -3,14 +3,17 @@ package net.redwater.netdb.core.runtime;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /**
- * The share of incoming lookup queries that a transport should deliver. No other datagram is affected, so pulls, probes,
- * stores and cells still arrive.
+ * The share of incoming lookup queries that a transport should deliver. Pulls, probes, stores and cells are not
+ * affected.
  *
  * @param portsIgnored whether a source is an IPv4 address or an IPv6 /48, instead of an address and a port
  * @param passProbabilities by {@link #getBucketIndex} of the source
  */
 public record LookupFilter(boolean portsIgnored, double[] passProbabilities) {
-    /** The request type is encrypted, but no other QUERY datagram has the length of a lookup without a known stamp. */
+    /**
+     * The request type is encrypted, so a lookup without a known stamp is recognized by the length of its QUERY. Only the
+     * requests for a reachability test share it, and a router repeats those at other floodfills.
+     */
     public static final int QUERY_BYTES = 70;
 
     public static final int BUCKET_INDEX_BITS = 5;
