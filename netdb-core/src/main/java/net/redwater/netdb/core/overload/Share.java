@@ -8,6 +8,12 @@ public final class Share {
     /** The burst that a share may send on its reservation, in milliseconds of the whole uplink. */
     private static final int BURST_MILLIS = 400;
 
+    /**
+     * At this multiple of its threshold a class loses even its reservation. The bursts of all classes would otherwise add up
+     * to a queue in which every reply misses its timeout, and which the reservations keep from draining.
+     */
+    private static final double MAX_BACKLOG_RATIO = 4;
+
     /** Below this pressure everything is admitted. */
     private static final double CONGESTED_PRESSURE = 0.125;
 
@@ -39,14 +45,14 @@ public final class Share {
         if (uplink.isSaturated(nowMillis) && trafficClass != TrafficClass.MEMBERSHIP) {
             return FairAdmission.MAX_PRESSURE;
         }
-        double borrowPressure = uplink.mayBorrow(trafficClass, nowMillis)
-                ? uplink.getBacklogMillis(nowMillis) / trafficClass.getBorrowThresholdMillis()
-                : Double.POSITIVE_INFINITY;
+        double backlogRatio = uplink.getBacklogMillis(nowMillis) / trafficClass.getBorrowThresholdMillis();
+        double borrowPressure = uplink.mayBorrow(trafficClass, nowMillis) ? backlogRatio : Double.POSITIVE_INFINITY;
         if (borrowPressure < 1) {
             // Borrowed bytes are no debt: the reservation must be usable at once when other classes return.
             reservation.limitLevel(burstBytes * Math.max(borrowPressure, FairAdmission.TARGET_PRESSURE));
         }
-        return Math.min(borrowPressure, reservation.getLevel(nowMillis) / burstBytes);
+        double pressure = Math.min(borrowPressure, reservation.getLevel(nowMillis) / burstBytes);
+        return trafficClass == TrafficClass.REFUSAL ? pressure : Math.max(pressure, backlogRatio / MAX_BACKLOG_RATIO);
     }
 
     /** Returns whether the share is at the pressure at which it refuses its heaviest users. */

@@ -69,6 +69,25 @@ class LoadControlTest {
     }
 
     @Test
+    void burstsOfAllClassesDoNotAddUpToAStandingQueue() {
+        for (int millis = 0; millis < 2000; millis++) {
+            for (TrafficClass trafficClass : List.of(
+                    TrafficClass.LOOKUP,
+                    TrafficClass.ATTESTATION,
+                    TrafficClass.PROXY,
+                    TrafficClass.STORE,
+                    TrafficClass.FLOOD,
+                    TrafficClass.REPLICATION,
+                    TrafficClass.REFUSAL)) {
+                offerRequest(trafficClass, random.nextLong(), drawSource());
+            }
+            network.getScheduler().advanceTime(1);
+        }
+
+        assertThat(loadControl.getQueueDelayMillis()).isLessThan(400);
+    }
+
+    @Test
     void onlyTheHotKeyIsOverItsFairShareAndOnlyWhileItIsHot() {
         for (int millis = 0; millis < 3000; millis++) {
             offerRequest(TrafficClass.LOOKUP, millis % 50 == 0 ? 2 : 1, drawSource());
