@@ -21,11 +21,11 @@ public record KeyCapacity(double bandwidthBytesPerSecond, int maxKeyQueriesPerSe
     }
 
     /**
-     * Returns the lookups per second to plan for each proxy, assuming that it resembles this floodfill. That is about
-     * half of what it admits, because arrivals are random and a refusal costs the client a round trip.
+     * Returns the lookups per second to plan for each proxy, assuming that it resembles this floodfill. It admits
+     * more, because arrivals are random, and a few failed batches multiply them.
      */
     public double getPlannedProxyRate(int recordBytes) {
-        return getRate(0.5, PROOF_WIRE_BYTES + recordBytes, 0.4);
+        return getRate(0.5, PROOF_WIRE_BYTES + recordBytes, 0.25);
     }
 
     /** Returns the answers per second that a proxy admits, over all keys. */

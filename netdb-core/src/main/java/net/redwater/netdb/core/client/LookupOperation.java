@@ -105,6 +105,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     @Override
+    public long getEarliestAttemptMillis() {
+        return proxyAttempts.getEarliestAttemptMillis();
+    }
+
+    @Override
     public long handleResponse(Attempt attempt, Request request, Response response) {
         ReplicaGroups groups = getGroups();
         if (proxyAttempts.containsAttempt(attempt)) {

@@ -25,8 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts of one lookup that go to proxies instead of replicas: when to make one, and what its response proves. */
 final class ProxyAttempts {
-    /** After this many attempts in a row the replicas get one, so that proxies alone cannot fail a lookup. */
-    private static final int MAX_CONSECUTIVE_COUNT = 3;
+    /** After this time without an answer the replicas may get one attempt, so that proxies alone cannot fail a lookup. */
+    private static final long FALLBACK_DELAY_MILLIS = 5000;
+
+    /** The replicas can bear the lookups of about this many proxies, so only that share of a crowd falls back. */
+    private static final int FALLBACK_PROXY_COUNT = 2;
+
+    /** When this many proxies lack a quorum, the replicas are at fault, and direct queries would add to their load. */
+    private static final int MIN_FAILED_BATCH_COUNT = 2;
 
     /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
     private static final int SENIOR_ONLY_ANSWER_COUNT = 2;
@@ -34,6 +40,7 @@ final class ProxyAttempts {
     /** A primary and both spares. Senior proxies are drawn at random, so that many are rarely all hostile. */
     private static final int MIN_OVERLOADED_PROXY_COUNT = 3;
 
+    private static final int FREE_ATTEMPT_COUNT = 3;
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private static final long MIN_TRANSFER_MILLIS = 550;
@@ -47,8 +54,9 @@ final class ProxyAttempts {
     private final Map<Integer, ProxyRequest> requestsByAttemptIndex = new HashMap<>();
     private final Set<Contact> seniorOnlyProxies = new HashSet<>();
     private int statedWindowMillis;
-    private int consecutiveCount;
-    private int insufficientAnswerCount;
+    private long fallbackAtMillis;
+    private long lastResponseMillis;
+    private int failedBatchCount;
     private boolean enabled;
 
     /** Whether no floodfill was left to ask, as in a small network. */
@@ -65,6 +73,7 @@ final class ProxyAttempts {
         this.tally = tally;
         selector = new ProxySelector(context, routingKey);
         requestFactory = new ProxyRequestFactory(context, key, routingKey, selector);
+        fallbackAtMillis = context.getMonotonicMillis() + FALLBACK_DELAY_MILLIS;
         Referral referral = context.hotKeys().getReferral(key);
         enabled = referral.isHot() && context.environment().random().nextInt(100) < referral.proxiedPercent();
     }
@@ -76,17 +85,15 @@ final class ProxyAttempts {
             discardRoute(pendingAttempt);
         }
         enabled |= attempt.index() > 0 && isHot();
-        boolean due = enabled && consecutiveCount < getAttemptLimit();
+        boolean due = enabled && (isHot() ? !acquireFallback(attempt) : requestsByAttemptIndex.isEmpty());
         ProxyRequest sent = due ? requestFactory.createRequest(attempt, groups.getMembers(), distrusting) : null;
         if (sent == null) {
             exhausted |= due;
             pendingAttempt = null;
-            consecutiveCount = 0;
             return null;
         }
         requestsByAttemptIndex.put(attempt.index(), sent);
         pendingAttempt = attempt;
-        consecutiveCount++;
         return sent.request();
     }
 
@@ -96,7 +103,9 @@ final class ProxyAttempts {
 
     /** Returns whether the lookup has yet to make the attempts that cost no retry budget. */
     boolean hasFreeAttempts() {
-        return enabled && !exhausted && (requestsByAttemptIndex.size() < getAttemptLimit() || pendingAttempt != null);
+        return enabled
+                && !exhausted
+                && (requestsByAttemptIndex.size() < (isHot() ? FREE_ATTEMPT_COUNT : 1) || pendingAttempt != null);
     }
 
     /** Returns a BUSY result if all proxies of the latest response refused. */
@@ -118,6 +127,13 @@ final class ProxyAttempts {
                         + pendingAttempt.tunnel().getRoundTripMillis()
                         + getHedgeDelayMillis(pendingAttempt)
                         - context.getMonotonicMillis();
+    }
+
+    /** Returns the time before which no attempt is due: while batches fail, more queries would only enlarge them. */
+    long getEarliestAttemptMillis() {
+        return failedBatchCount >= MIN_FAILED_BATCH_COUNT && isHot()
+                ? lastResponseMillis + BUSY_RETRY_AFTER_MILLIS
+                : Long.MIN_VALUE;
     }
 
     /** Decides, after a response of the replicas, whether this lookup and the identity's next ones turn to proxies. */
@@ -153,12 +169,8 @@ final class ProxyAttempts {
         if (attempt.equals(pendingAttempt)) {
             pendingAttempt = null;
         }
-        int busyCount = selector.recordResponse(response);
-        overloaded = busyCount >= MIN_OVERLOADED_PROXY_COUNT;
-        if (busyCount > 0 && isHot()) {
-            // The replicas have far less capacity than the proxies, so this attempt is no reason to turn to them.
-            consecutiveCount = Math.max(0, consecutiveCount - 1);
-        }
+        lastResponseMillis = context.getMonotonicMillis();
+        overloaded = selector.recordResponse(response) >= MIN_OVERLOADED_PROXY_COUNT;
         ProxyRequest sent = getSentRequest(attempt);
         List<Contact> honestProxies = new ArrayList<>();
         for (Response.Reply reply : response.replies()) {
@@ -173,15 +185,18 @@ final class ProxyAttempts {
             }
         }
         discardRoute(attempt);
-        insufficientAnswerCount += honestProxies.size();
-        if (!honestProxies.isEmpty() && insufficientAnswerCount > 1) {
-            // Several answers do not suffice, so only the missing replicas or their silence can help (R6).
-            consecutiveCount = MAX_CONSECUTIVE_COUNT;
-        }
+        failedBatchCount += honestProxies.size();
     }
 
-    private int getAttemptLimit() {
-        return isHot() ? MAX_CONSECUTIVE_COUNT : 1;
+    /** Returns whether {@code attempt} is the one that this lookup of a hot key may send to the replicas. */
+    private boolean acquireFallback(Attempt attempt) {
+        if (attempt.startMillis() < fallbackAtMillis || failedBatchCount >= MIN_FAILED_BATCH_COUNT || overloaded) {
+            return false;
+        }
+        fallbackAtMillis = Long.MAX_VALUE;
+        return context.environment().random().nextDouble()
+                        * context.hotKeys().getReferral(key).proxyCount()
+                < FALLBACK_PROXY_COUNT;
     }
 
     private boolean isHot() {
@@ -214,6 +229,7 @@ final class ProxyAttempts {
         if (!tally.recordAttestedAnswers(attempt, answers, record)) {
             // An honest proxy whose batch failed sends no attestations. Asking more proxies would add to the cause.
             distrusting |= !answer.attestations().isEmpty();
+            failedBatchCount += answer.attestations().isEmpty() ? 1 : 0;
             return false;
         }
         statedWindowMillis = answer.windowMillis();

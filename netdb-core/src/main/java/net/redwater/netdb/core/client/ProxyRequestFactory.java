@@ -14,6 +14,9 @@ final class ProxyRequestFactory {
     /** The last relay cannot tell a lie from an answer, so in a retry it fetches this many. */
     private static final int RETRY_ANSWER_COUNT = 2;
 
+    /** Further failures are more likely due to overload than to hostile proxies. */
+    private static final int SURPLUS_ATTEMPT_COUNT = 3;
+
     /** About the window that replicas with 128 KB/s impose. */
     private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
 
@@ -51,7 +54,10 @@ final class ProxyRequestFactory {
         }
         boolean congested = hotKeys.isCongested(key);
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
-        boolean surplus = referral.isHot() && !congested && selector.allowsSurplus(proxyCount);
+        boolean surplus = referral.isHot()
+                && !congested
+                && attempt.index() < SURPLUS_ATTEMPT_COUNT
+                && selector.allowsSurplus(proxyCount);
         boolean redundant = route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0));
         int requiredCount = hotKeys.getAnswerCount(key);
         int answerCount = redundant ? RETRY_ANSWER_COUNT : requiredCount;

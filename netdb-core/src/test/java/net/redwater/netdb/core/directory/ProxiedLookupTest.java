@@ -26,9 +26,9 @@ import org.junit.jupiter.api.Test;
 
 /** Lookups of a key whose replicas have no bandwidth for clients. */
 class ProxiedLookupTest {
-    private static final Referral REFERRAL = new Referral(4, 100);
+    private static final Referral REFERRAL = new Referral(2, 100);
 
-    private final DirectoryFixture fixture = new DirectoryFixture(24);
+    private final DirectoryFixture fixture = new DirectoryFixture(40);
     private final DirectoryClient client = createClient("reader");
     private final List<DirectoryFixture.Router> replicas =
             fixture.table.getReplicas(fixture.routingKey).getMembers().stream()
@@ -145,8 +145,7 @@ class ProxiedLookupTest {
     @Test
     void clientReturnsToTheReplicasWhenEveryProxyFails() {
         fixture.publish(1);
-        refuseLookups(replicas);
-        lookup(client);
+        keepKeyHot();
         replicas.forEach(replica -> replica.handlerOverrides.clear());
         overrideHandlers(proxies, RequestType.PROXY, request -> {});
 
@@ -266,6 +265,20 @@ class ProxiedLookupTest {
                 countDirectQueries(() -> assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(false)));
 
         assertThat(directCount).isZero();
+    }
+
+    @Test
+    void silentSeniorsOfAHotKeyGetNoDirectQueries() {
+        keepKeyHot();
+        overrideHandlers(
+                replicas.stream()
+                        .filter(replica -> !getJuniorReplicas().contains(replica))
+                        .toList(),
+                RequestType.ATTEST,
+                request -> {});
+
+        assertThat(countDirectQueries(() -> assertThat(lookup(client)).isInstanceOf(OperationResult.Unavailable.class)))
+                .isZero();
     }
 
     @Test
