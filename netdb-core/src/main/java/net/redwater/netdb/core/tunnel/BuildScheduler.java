@@ -105,7 +105,7 @@ final class BuildScheduler {
             }
         }
         workingPaths.forEach(path -> path.relays().forEach(suspectRelays::remove));
-        int targetCount = Math.max(FloodfillFallback.PATH_COUNT, workingPaths.size() + 1);
+        int targetCount = Math.max(context.fallback().getPathCount(!suspectRelays.isEmpty()), workingPaths.size() + 1);
         for (int count = paths.size(); count < targetCount; count++) {
             TunnelPath path = context.fallback().selectPath(paths, suspectRelays);
             if (path == null) {

@@ -18,7 +18,10 @@ final class FloodfillFallback {
     private static final int MIN_LAST_RELAY_COUNT = 2;
 
     /** One more than is needed, so that a slow build costs no further round. */
-    static final int PATH_COUNT = MIN_LAST_RELAY_COUNT + 1;
+    private static final int PATH_COUNT = MIN_LAST_RELAY_COUNT + 1;
+
+    /** In an even split that the survey has not found yet, a quarter of the paths behind a reachable first hop work. */
+    private static final int UNSURVEYED_PATH_COUNT = 4 * MIN_LAST_RELAY_COUNT;
 
     private static final int MIN_FAILURE_COUNT = 2;
 
@@ -90,6 +93,11 @@ final class FloodfillFallback {
                 .orElse(null);
     }
 
+    /** Returns how many paths a pool should have or be building, given whether its fallback builds have been late. */
+    int getPathCount(boolean afterLateBuilds) {
+        return afterLateBuilds && !survey.hasFoundOutage() ? UNSURVEYED_PATH_COUNT : PATH_COUNT;
+    }
+
     boolean hasSilentRelay(TunnelPath path) {
         return path.relays().stream().anyMatch(survey::isSilent);
     }
@@ -106,7 +114,7 @@ final class FloodfillFallback {
         if (!plainHops.isEmpty() && lastRequestMillis - firstRequestMillis < DOWN_HOP_TRIAL_MILLIS) {
             return plainHops;
         }
-        floodfillHops.removeIf(hop -> hop.isDown() || !responders.contains(hop.getContact()));
+        floodfillHops.removeIf(hop -> hasFailed(hop) || !responders.contains(hop.getContact()));
         List<Contact> candidates = new ArrayList<>(responders);
         while (floodfillHops.size() < FLOODFILL_HOP_COUNT) {
             floodfillHops.forEach(hop -> candidates.remove(hop.getContact()));
@@ -114,8 +122,19 @@ final class FloodfillFallback {
             if (contact == null) {
                 break;
             }
-            floodfillHops.add(new FirstHop(contact, selector.getSampleSize()));
+            FirstHop hop = new FirstHop(contact, selector.getSampleSize());
+            hop.recordAttempt(lastRequestMillis);
+            floodfillHops.add(hop);
         }
         return floodfillHops;
+    }
+
+    /** Late builds are evidence against {@code hop} only if the survey has shown that the later relays are reachable. */
+    private boolean hasFailed(FirstHop hop) {
+        boolean neverAcknowledged = !hop.hasAcknowledgedSince(FirstHop.NEVER)
+                && lastRequestMillis - hop.getLastAttemptMillis() >= BuildScheduler.RETRY_INTERVAL_MILLIS;
+        return neverAcknowledged
+                || !hop.isResponsive()
+                || (hop.isDown() && (hop.needsVerification() || survey.hasFoundOutage()));
     }
 }

@@ -33,12 +33,12 @@ final class FloodfillSurvey {
 
     /**
      * Only in a small table is a small side of a partition likely to hold 6 replicas of a key. Larger sides get tunnels
-     * from random paths too, so large tables need no fast detection.
+     * from random paths too, so large tables can detect them later.
      */
     private static final int MAX_SMALL_TABLE_SIZE = 48;
 
     private static final long SMALL_TABLE_INTERVAL_MILLIS = 1_000;
-    private static final long INTERVAL_MILLIS = 10_000;
+    private static final long INTERVAL_MILLIS = 5_000;
 
     private static final int PINGS_PER_ROUND = 2;
 

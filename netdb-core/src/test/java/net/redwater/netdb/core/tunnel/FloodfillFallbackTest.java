@@ -143,6 +143,19 @@ class FloodfillFallbackTest {
     }
 
     @Test
+    void fallbackFindsPathsInASplitThatTheSurveyHasNotFound() {
+        Set<Endpoint> reachable = floodfills.stream()
+                .limit(9)
+                .map(floodfill -> floodfill.contact.endpoint())
+                .collect(Collectors.toSet());
+        fixture.network.setFilter(datagram ->
+                datagram.getType() != DatagramType.BUILD_REQUEST || reachable.contains(datagram.destination()));
+        plainRelays.forEach(relay -> relay.host.crashProcess());
+
+        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(8_000);
+    }
+
+    @Test
     void crashedFloodfillCausesOneSurvey() {
         floodfills.get(0).host.crashProcess();
 
