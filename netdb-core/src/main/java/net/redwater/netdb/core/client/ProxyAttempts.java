@@ -146,10 +146,11 @@ final class ProxyAttempts {
         boolean failed = response.timedOut()
                 || attempt.index() > 0
                 || (!response.refusals().isEmpty() && !haveQuorumsReplied(response, groups));
+        boolean seniorsOverloaded = states.isAnyBusy(groups.senior())
+                || (response.timedOut()
+                        && groups.senior().stream().allMatch(senior -> states.getState(senior).reply == null));
         boolean referred = states.areReferring(groups)
-                || (failed
-                        && states.isAnyReferring(
-                                states.isAnyBusy(groups.senior()) ? groups.getMembers() : groups.senior()));
+                || (failed && states.isAnyReferring(seniorsOverloaded ? groups.getMembers() : groups.senior()));
         if (referred) {
             context.hotKeys().assumeReferral(key);
         }
@@ -186,6 +187,10 @@ final class ProxyAttempts {
         }
         discardRoute(attempt);
         failedBatchCount += honestProxies.size();
+        if (failedBatchCount > 0 && !states.hasAnyReply()) {
+            // The replicas are silent to a proxy too. If this key has saturated them, only batching lets them recover.
+            context.hotKeys().assumeReferral(key);
+        }
     }
 
     /** Returns whether {@code attempt} is the one that this lookup of a hot key may send to the replicas. */

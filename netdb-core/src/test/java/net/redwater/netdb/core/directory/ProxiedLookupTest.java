@@ -282,6 +282,22 @@ class ProxiedLookupTest {
     }
 
     @Test
+    void replicasThatAreSilentToAProxyTooGetNoFurtherDirectQueries() {
+        overrideHandlers(replicas, RequestType.ATTEST, request -> {});
+
+        assertThat(countDirectQueries(() -> lookup(client))).isPositive();
+        assertThat(countDirectQueries(() -> lookup(client))).isZero();
+    }
+
+    @Test
+    void referralsOfJuniorsCountWhenTheSeniorsAreSilent() {
+        overrideHandlers(replicas, RequestType.LOOKUP, request -> {});
+        referLookups(getJuniorReplicas());
+
+        assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));
+    }
+
+    @Test
     void resultsAreConfirmedAgainAfterTheClosestGroupRecovers() {
         keepKeyHot();
         overrideHandlers(getJuniorReplicas(), RequestType.ATTEST, request -> {});
