@@ -32,6 +32,9 @@ each decision; [docs](../docs) has the current ones.
 - [Cell sizes](tunnel-cells.md)
 - [Repairing loss per link, or on a second tunnel](tunnel-retransmission.md)
 - [Failing over without learning from lookups](tunnel-failover.md)
+- [What tunnels cost when relays are slow](tunnel-upkeep.md)
+- [Knowing which floodfills are reachable without revealing who needs them](floodfill-survey.md)
+- [Sharing a relay's tunnel table](relay-table.md)
 
 ## Router and command
 

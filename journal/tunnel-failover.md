@@ -60,5 +60,45 @@ down; and an operation waited for its hedge timer although a probe had just veri
 | Retry on the echo, and retire unverified tunnels of down first hops first | 17 | 9 |
 | All three (kept) | 1 | 2 |
 
-Seeds 25, 257 and 300 still fail, and were not traced. The cost is one full-size probe per replacement tunnel. A missed one counts
+Seeds 25, 257 and 300 still failed. The cost is one full-size probe per replacement tunnel. A missed one counts
 against the first hop even if a later relay is at fault, so standbys may be used sooner; we did not measure that.
+
+## Choosing among replacements
+
+The same scenario, traced. Each row includes those above it. Changes elsewhere shift which seeds fail.
+
+| Change | Failed runs | Lookups of 8 s or more |
+|---|---|---|
+| None (43cc509) | 2 of 300 | 16 |
+| Withhold unprobed tunnels once another has echoed its probe | 7 of 300 | 13 |
+| Close surplus tunnels only after their probes; [timer-driven survey](floodfill-survey.md) | 0 of 300, later 2 of 1,000 | 11, 40 |
+| Draw replacements and standbys around the relays of suspect tunnels and the other first hops | 0 of 1,000 | 8 |
+| Final (860e91c), seeds 1 to 300 and unseen seeds 2,001 to 2,700 | 0 of 1,000 | 15 |
+
+The second row also dropped, by mistake, the preference for closing tunnels of down first hops. Its traces showed the root cause: a full pool
+closed new tunnels before anything was known about them, often the only good one. After that, the same three relays broke whole
+rounds of replacements from other positions. On 2ce1aeb, relays that quit, relays that drop everything, and routers that have just
+joined failed no lookup in 300 unseen seeds each.
+
+## Relays that discard only some cells
+
+Any frame made a tunnel responsive again, so a relay that dropped half of the cells was never left. The same scenario with other modes:
+
+| Change | `busy`: half dropped | `mixed`: dropped, stalled or corrupted at random |
+|---|---|---|
+| Before the [timeout backoff](tunnel-upkeep.md) | not run | 3 of 100 runs fail a lookup |
+| With it | 3 of 60 | 5 of 60 |
+| Fail a tunnel on gaps in its sequence numbers; cap the first round-trip sample | 0 of 60 | 2 of 60 |
+| No retry at every new tunnel; faster round-trip estimate | 0 of 100 | 11 of 100 |
+| Backoff of at most 1,050 ms instead of 2,250; losses count for 30 s | | 17 of 150 |
+| Withhold a tunnel for 15 s after a timeout | | 6 of 150 |
+| Move operations off a tunnel when it becomes suspect (kept) | | 3 of 150 |
+
+**`mixed` is not solved.** In the three failures traced before the last step, both first hops were hostile, and such links leave time for 4 or 5 attempts.
+A last relay can fake gaps, so they count against a first hop for 30 s, half the downtime that replaces it. How many more standbys
+such relays can force is not measured.
+
+## One floodfill as every first hop
+
+A full pool started no build, although none of its tunnels could ask that floodfill. It now builds a fallback tunnel through
+another first hop and keeps it. The seeds that had shown this no longer did, so `FloodfillFallbackTest` constructs the case.
