@@ -60,8 +60,8 @@ public final class Exchange {
     }
 
     /** Sets the handler of {@code type}. Queries of a type without a handler are dropped. */
-    public void register(RequestType type, RequestHandler handler) {
-        server.register(type, handler);
+    public void registerHandler(RequestType type, RequestHandler handler) {
+        server.registerHandler(type, handler);
     }
 
     /** Returns the channel that sends from this router's own address, which its targets therefore learn (R11). */
@@ -70,7 +70,7 @@ public final class Exchange {
     }
 
     /** Encrypts {@code request} under a fresh ephemeral key, for the last relay of a tunnel to execute. */
-    public SealedRequest seal(Request request) {
+    public SealedRequest sealRequest(Request request) {
         return new SealedRequest(environment, prologue, request);
     }
 
@@ -86,7 +86,7 @@ public final class Exchange {
      *
      * @throws MalformedMessageException if {@code encodedRequest} is not an output of {@link SealedRequest#encode}
      */
-    public void relay(byte[] encodedRequest, Flow flow, Consumer<byte[]> responseConsumer) {
+    public void relayRequest(byte[] encodedRequest, Flow flow, Consumer<byte[]> responseConsumer) {
         FanOutPlan plan = FanOutPlan.decode(encodedRequest).limitAttachments(MAX_RELAYED_ATTACHMENTS);
         boolean admitted = canRelay();
         relayedRequestCount++;
@@ -120,7 +120,7 @@ public final class Exchange {
     }
 
     private Cancellable sendDirect(Request request, Consumer<Response> callback) {
-        SealedRequest sealedRequest = seal(request);
+        SealedRequest sealedRequest = sealRequest(request);
         FanOut fanOut = new FanOut(
                 environment,
                 dispatcher,

@@ -29,7 +29,7 @@ final class QueryServer {
                 environment.metrics().getCounter("queries_received", "Authentic queries of any type received.");
     }
 
-    void register(RequestType type, RequestHandler handler) {
+    void registerHandler(RequestType type, RequestHandler handler) {
         handlers.put(type, handler);
     }
 

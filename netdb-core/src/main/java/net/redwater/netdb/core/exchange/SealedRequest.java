@@ -61,14 +61,14 @@ public final class SealedRequest {
                 request.timeoutMillis());
     }
 
-    /** Returns the input of {@link Exchange#relay}, or throws {@link IllegalArgumentException} if it is too large. */
+    /** Returns the input of {@link Exchange#relayRequest}, or throws {@link IllegalArgumentException} if it is too large. */
     public byte[] encode() {
         byte[] bytes = plan.encode();
         Request.requireInRange("encoded request length", bytes.length, 0, MAX_REQUEST_BYTES);
         return bytes;
     }
 
-    /** Decrypts the output of {@link Exchange#relay}, omitting forged replies, or throws {@link MalformedMessageException}. */
+    /** Decrypts the output of {@link Exchange#relayRequest}, omitting forged replies, or throws {@link MalformedMessageException}. */
     public Response openResponse(byte[] encodedResponse) {
         return openResult(FanOutResult.decode(encodedResponse));
     }

@@ -212,7 +212,7 @@ public final class RouterNode {
     }
 
     private void registerHandler(RequestType type, RequestHandler handler) {
-        exchange.register(type, interceptors.interceptHandler(type, handler));
+        exchange.registerHandler(type, interceptors.interceptHandler(type, handler));
     }
 
     private TunnelPool createPool(PoolKind kind) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * for conclusive evidence. All evidence comes from builds and probes, none from lookups (R12).
  */
 final class FirstHopSet {
-    static final int STICKY_COUNT = 2;
+    private static final int STICKY_COUNT = 2;
     static final int MAX_HOP_COUNT = 6;
 
     /** Bounds how fast standbys are drawn until membership notices an isolation, which stops their eviction. */
@@ -71,7 +71,7 @@ final class FirstHopSet {
         return hops.stream().map(FirstHop::getContact).toList();
     }
 
-    List<FirstHop> getStickyHops() {
+    private List<FirstHop> getStickyHops() {
         return List.copyOf(hops.subList(0, Math.min(STICKY_COUNT, hops.size())));
     }
 
@@ -145,7 +145,7 @@ final class FirstHopSet {
     }
 
     private void replenishHops(Set<Contact> suspectRelays) {
-        hops.removeIf(hop -> selector.isOutgrown(hop.getSampleSize()));
+        hops.removeIf(hop -> selector.hasSampleGrownSince(hop.getSampleSize()));
         boolean drawn = true;
         while (drawn && getActiveHops().size() < STICKY_COUNT) {
             drawn = drawHop(suspectRelays);

@@ -214,9 +214,7 @@ final class FloodfillSurvey {
             return;
         }
         byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
-        List<Request.Target> targets = floodfills.stream()
-                .map(floodfill -> new Request.Target(floodfill, payload, false))
-                .toList();
+        List<Request.Target> targets = Request.Target.createAll(floodfills, payload);
         channel.send(new Request(targets, List.of(), 0, null, false, getTimeoutMillis()), response -> {
             Set<Contact> silentTargets = new HashSet<>(floodfills);
             response.replies().forEach(reply -> silentTargets.remove(reply.floodfill()));

@@ -275,7 +275,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     /** One suspect tunnel is usually a lost datagram. Several are an outage, so their last probes are not awaited. */
     private boolean isDueForReplacement(OriginTunnel tunnel) {
         return context.getNowMillis() >= tunnel.getExpiryMillis()
-                || context.selector().isOutgrown(tunnel.getPath().sampleSize())
+                || context.selector().hasSampleGrownSince(tunnel.getPath().sampleSize())
                 || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
     }
 

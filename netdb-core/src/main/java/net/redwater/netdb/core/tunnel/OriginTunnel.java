@@ -1,9 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import net.redwater.netdb.core.exchange.Request;
@@ -12,6 +9,7 @@ import net.redwater.netdb.core.exchange.SealedRequest;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.PendingRequests.PendingRequest;
 import net.redwater.netdb.core.tunnel.link.Link;
 import net.redwater.netdb.core.tunnel.onion.Frame;
 import net.redwater.netdb.core.tunnel.onion.FrameType;
@@ -20,7 +18,7 @@ import net.redwater.netdb.core.tunnel.onion.Reassembler;
 
 /** The origin's end of a built tunnel: sends requests as cells, and matches responses to them. */
 final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listener {
-    private static final int MAX_PENDING_REQUESTS = 4096;
+
     private static final long TIMEOUT_RETENTION_MILLIS = 15_000;
 
     /** How long after a refusal one of the relays is assumed to be full. */
@@ -33,12 +31,12 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private final Link link;
     private final TunnelMonitor monitor;
     private final Reassembler reassembler = new Reassembler(SealedRequest.MAX_RESPONSE_BYTES);
-    private final Map<Integer, PendingRequest> pendingRequests = new HashMap<>();
+    private final PendingRequests pendingRequests = new PendingRequests();
     private final long creationMillis;
     private final long expiryMillis;
     private long degradationMillis = FirstHop.NEVER;
     private int lastSequence;
-    private int lastMessageId;
+
     private long refusalMillis = FirstHop.NEVER;
     private boolean closed;
 
@@ -64,18 +62,6 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         void handleAdmittedRequest();
     }
 
-    private record PendingRequest(
-            SealedRequest sealedRequest,
-            Consumer<Response> callback,
-            long sentMillis,
-            int timeoutMillis,
-            int firstSequence,
-            int cellCount) {
-        boolean containsCell(int truncatedSequence) {
-            return ((truncatedSequence - firstSequence) & Frame.MAX_MESSAGE_ID) < cellCount;
-        }
-    }
-
     OriginTunnel(
             OriginContext context,
             TunnelPath path,
@@ -97,14 +83,14 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     @Override
     public Cancellable send(Request request, Consumer<Response> callback) {
-        if (closed || pendingRequests.size() == MAX_PENDING_REQUESTS) {
+        if (closed || pendingRequests.isFull()) {
             return Cancellable.NONE;
         }
         if (context.exchange().getLoadControl().isSaturated()) {
             return context.environment().scheduler().schedule(0, () -> callback.accept(Response.RELAY_BUSY));
         }
-        SealedRequest sealedRequest = context.exchange().seal(request);
-        int messageId = allocateMessageId();
+        SealedRequest sealedRequest = context.exchange().sealRequest(request);
+        int messageId = pendingRequests.allocateMessageId();
         List<Frame> frames = Frame.splitMessage(messageId, sealedRequest.encode());
         PendingRequest pending = new PendingRequest(
                 sealedRequest,
@@ -113,7 +99,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 request.timeoutMillis(),
                 lastSequence + 1,
                 frames.size());
-        pendingRequests.put(messageId, pending);
+        pendingRequests.addRequest(messageId, pending);
         frames.forEach(this::sendFrame);
         monitor.expectAnswer();
         return () -> cancelRequest(messageId, pending);
@@ -136,9 +122,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         monitor.recordAnswer(sequence);
         if (frame.type() == FrameType.REFUSAL) {
             handleRefusal(frame.messageId());
-            return;
-        }
-        if (frame.type() == FrameType.PROBE) {
+        } else if (frame.type() == FrameType.PROBE) {
             handleProbeEcho(frame);
         } else if (frame.type() == FrameType.MESSAGE) {
             byte[] message = reassembler.addFragment(0, frame);
@@ -211,18 +195,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     void close() {
         if (!closed) {
             closed = true;
-            pendingRequests.clear();
+            pendingRequests.removeAll();
             monitor.stop();
             link.close(true);
             context.statistics().recordTunnelClose();
         }
-    }
-
-    private int allocateMessageId() {
-        do {
-            lastMessageId = (lastMessageId + 1) & Frame.MAX_MESSAGE_ID;
-        } while (pendingRequests.containsKey(lastMessageId));
-        return lastMessageId;
     }
 
     /** A tunnel that has used all sequence numbers sends nothing, so its probes fail and it is replaced. */
@@ -243,12 +220,12 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     private void handleResponse(int messageId, byte[] message) {
-        PendingRequest pending = pendingRequests.get(messageId);
+        PendingRequest pending = pendingRequests.findRequest(messageId);
         if (pending == null) {
             return;
         }
         Response response = pending.sealedRequest().openResponse(message);
-        pendingRequests.remove(messageId);
+        pendingRequests.removeRequest(messageId, pending);
         monitor.recordResponse(context.getNowMillis() - pending.sentMillis(), pending.timeoutMillis());
         listener.handleAdmittedRequest();
         if (response.timedOut() || response.replies().isEmpty()) {
@@ -261,18 +238,14 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         boolean wasCongested = isCongested();
         refusalMillis = context.getNowMillis();
         listener.handleRefusal(this, wasCongested);
-        for (Iterator<PendingRequest> iterator = pendingRequests.values().iterator(); iterator.hasNext(); ) {
-            PendingRequest pending = iterator.next();
-            if (pending.containsCell(truncatedSequence)) {
-                iterator.remove();
-                pending.callback().accept(Response.RELAY_BUSY);
-                return;
-            }
+        PendingRequest pending = pendingRequests.removeRequestOfCell(truncatedSequence);
+        if (pending != null) {
+            pending.callback().accept(Response.RELAY_BUSY);
         }
     }
 
     private void cancelRequest(int messageId, PendingRequest pending) {
-        if (pendingRequests.remove(messageId, pending)
+        if (pendingRequests.removeRequest(messageId, pending)
                 && context.getNowMillis() - pending.sentMillis() > getRoundTripMillis()) {
             listener.handleMissedResponse(this);
         }

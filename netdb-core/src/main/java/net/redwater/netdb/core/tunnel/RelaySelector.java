@@ -39,7 +39,7 @@ final class RelaySelector {
      * Returns whether a choice made at {@code earlierSampleSize} should be drawn again. Otherwise all routers of a new
      * network would stay on the few relays that were known first.
      */
-    boolean isOutgrown(int earlierSampleSize) {
+    boolean hasSampleGrownSince(int earlierSampleSize) {
         return earlierSampleSize < RelaySource.SUFFICIENT_SAMPLE_SIZE
                 && getSampleSize() >= Math.min(RelaySource.SUFFICIENT_SAMPLE_SIZE, Math.max(1, 2 * earlierSampleSize));
     }

@@ -154,7 +154,7 @@ final class DirectoryFixture {
                     MAX_RECORD_COUNT,
                     Integer.MAX_VALUE);
             for (RequestType type : FloodfillServer.REQUEST_TYPES) {
-                exchange.register(
+                exchange.registerHandler(
                         type,
                         request -> handlerOverrides.getOrDefault(type, server).handleRequest(request));
             }

@@ -53,7 +53,8 @@ class ExchangeGuardTest {
     @Test
     void relayAtItsLimitRespondsWithoutReportingSilenceAndRecovers() {
         network.links.setFilter(datagram -> false);
-        byte[] encodedRequest = network.origin.exchange().seal(singleRequest).encode();
+        byte[] encodedRequest =
+                network.origin.exchange().sealRequest(singleRequest).encode();
         for (int count = 0; count < Exchange.MAX_RELAYED_REQUESTS; count++) {
             network.relayRequest(encodedRequest, response -> {});
         }
@@ -68,8 +69,9 @@ class ExchangeGuardTest {
 
     @Test
     void responseOmitsAttachmentsBeyondItsSizeLimit() {
-        SealedRequest request =
-                network.origin.exchange().seal(new Request(network.createTargets(8), List.of(), 8, null, false, 3000));
+        SealedRequest request = network.origin
+                .exchange()
+                .sealRequest(new Request(network.createTargets(8), List.of(), 8, null, false, 3000));
 
         byte[] response = network.relayRequest(request.encode());
 
@@ -86,7 +88,7 @@ class ExchangeGuardTest {
         byte[] smallestPayload = RequestType.LOOKUP.createWriter().toByteArray();
         FanOutPlan plan = network.origin
                 .exchange()
-                .seal(new Request(
+                .sealRequest(new Request(
                         List.of(new Request.Target(floodfill, smallestPayload, false)), List.of(), 1, blob, true, 3000))
                 .getPlan();
         QueryDatagram query =
@@ -169,7 +171,7 @@ class ExchangeGuardTest {
 
     @Test
     void originRejectsRepliesThatARelayRepeatsReassignsOrReplays() {
-        SealedRequest request = network.origin.exchange().seal(network.createLookup());
+        SealedRequest request = network.origin.exchange().sealRequest(network.createLookup());
         network.setHandler(8, incoming -> incoming.reply(PAYLOAD, new byte[10]));
         byte[] response = network.relayRequest(request.encode());
         FanOutResult.SealedReply reply = FanOutResult.decode(response).replies().get(0);
@@ -185,7 +187,7 @@ class ExchangeGuardTest {
                 .isEmpty();
         assertThat(network.origin
                         .exchange()
-                        .seal(network.createLookup())
+                        .sealRequest(network.createLookup())
                         .openResponse(response)
                         .replies())
                 .isEmpty();

@@ -83,7 +83,7 @@ public final class ExchangeNetwork {
     }
 
     Response sendRelayed(Request request) {
-        SealedRequest sealedRequest = origin.exchange().seal(request);
+        SealedRequest sealedRequest = origin.exchange().sealRequest(request);
         return sealedRequest.openResponse(relayRequest(sealedRequest.encode()));
     }
 
@@ -93,12 +93,14 @@ public final class ExchangeNetwork {
 
     void relayRequest(byte[] encodedRequest, Consumer<byte[]> callback) {
         Flow flow = relay.exchange().getLoadControl().createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1, 1));
-        relay.exchange().relay(encodedRequest, flow, callback);
+        relay.exchange().relayRequest(encodedRequest, flow, callback);
     }
 
     /** Sets the handler of the floodfills with indexes below {@code floodfillCount}. */
     void setHandler(int floodfillCount, RequestHandler handler) {
-        floodfills.subList(0, floodfillCount).forEach(peer -> peer.exchange().register(RequestType.LOOKUP, handler));
+        floodfills
+                .subList(0, floodfillCount)
+                .forEach(peer -> peer.exchange().registerHandler(RequestType.LOOKUP, handler));
     }
 
     /** Targets all floodfills; those from {@code firstSpareIndex} on are spares. */

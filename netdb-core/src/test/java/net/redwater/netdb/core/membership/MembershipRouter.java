@@ -54,7 +54,7 @@ final class MembershipRouter {
             isolationEndCount += isolated && !membership.isIsolated() ? 1 : 0;
             isolated = membership.isIsolated();
         });
-        exchange.register(
+        exchange.registerHandler(
                 RequestType.MEMBERSHIP,
                 request -> handlerDecorator.apply(membership).handleRequest(request));
         host.setReceiver((source, datagram) -> runUnlessPaused(() -> receiveDatagram(source, datagram)));

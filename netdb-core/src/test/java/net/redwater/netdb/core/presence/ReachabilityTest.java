@@ -33,9 +33,9 @@ class ReachabilityTest {
     void registerServers() {
         for (Peer floodfill : network.floodfills) {
             new ReachabilityServer(createContext(network, floodfill), List::of)
-                    .registerHandlers(floodfill.exchange()::register);
+                    .registerHandlers(floodfill.exchange()::registerHandler);
         }
-        network.origin.exchange().register(RequestType.DIAL_BACK, monitor::handleDialBack);
+        network.origin.exchange().registerHandler(RequestType.DIAL_BACK, monitor::handleDialBack);
     }
 
     @Test
@@ -68,7 +68,7 @@ class ReachabilityTest {
         Set<Long> failedNonces = new HashSet<>();
         network.origin
                 .exchange()
-                .register(
+                .registerHandler(
                         RequestType.DIAL_BACK,
                         request -> failedNonces.add(
                                 RequestType.createReader(request.getPayload()).readLong()));
@@ -112,6 +112,6 @@ class ReachabilityTest {
         network.floodfills
                 .get(floodfillIndex)
                 .exchange()
-                .register(RequestType.ADDRESS_QUERY, request -> request.reply(writer.toByteArray(), null));
+                .registerHandler(RequestType.ADDRESS_QUERY, request -> request.reply(writer.toByteArray(), null));
     }
 }

@@ -31,7 +31,7 @@ class RelaySamplingTest {
     void registerServers() {
         for (Peer floodfill : network.floodfills) {
             new RelaySampleServer(createContext(network, floodfill), () -> records)
-                    .registerHandlers(floodfill.exchange()::register);
+                    .registerHandlers(floodfill.exchange()::registerHandler);
         }
     }
 
@@ -73,7 +73,7 @@ class RelaySamplingTest {
             network.floodfills
                     .get(index)
                     .exchange()
-                    .register(RequestType.RELAY_SAMPLE, request -> request.reply(new byte[] {1}, sample));
+                    .registerHandler(RequestType.RELAY_SAMPLE, request -> request.reply(new byte[] {1}, sample));
         }
 
         List<Contact> sample = waitForSample(startSampler());
@@ -167,7 +167,8 @@ class RelaySamplingTest {
     private List<Contact> addRelays(int relayCount) {
         List<Peer> relays = Stream.generate(network::addPeer).limit(relayCount).toList();
         for (Peer relay : relays) {
-            new RelaySampleServer(createContext(network, relay), List::of).registerHandlers(relay.exchange()::register);
+            new RelaySampleServer(createContext(network, relay), List::of)
+                    .registerHandlers(relay.exchange()::registerHandler);
             records.add(signRecord(relay, relay.getEndpoint()));
         }
         return relays.stream().map(Peer::getContact).toList();

@@ -71,11 +71,11 @@ final class TunnelTestNetwork implements ReadyMembership {
             Environment environment = host.getEnvironment().withTransport(loadControl.getTransport());
             Exchange exchange = new Exchange(
                     environment, PARAMETERS, identity, position -> floodfill.contact.endpoint(), loadControl);
-            exchange.register(RequestType.LOOKUP, request -> {
+            exchange.registerHandler(RequestType.LOOKUP, request -> {
                 servedRequests.add(request);
                 handler.handleRequest(request);
             });
-            exchange.register(RequestType.RELAY_PING, request -> request.reply(new byte[0], null));
+            exchange.registerHandler(RequestType.RELAY_PING, request -> request.reply(new byte[0], null));
             manager = new TunnelManager(
                     environment,
                     PARAMETERS,

@@ -19,7 +19,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  * per link and direction keep those bytes from repeating on the next link (R11).
  */
 final class LinkCodec {
-    static final int TAG_BYTES = 8;
+    private static final int TAG_BYTES = 8;
 
     private static final int HEADER_BYTES = LinkId.PREFIX_BYTES + Long.BYTES + 3;
 

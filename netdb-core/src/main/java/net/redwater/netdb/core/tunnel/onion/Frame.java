@@ -23,7 +23,7 @@ public record Frame(FrameType type, int messageId, int fragmentIndex, int fragme
 
     public static final int MAX_PAYLOAD_BYTES = CellSizes.MAX_BODY_BYTES - OVERHEAD_BYTES;
 
-    static final int MAX_MESSAGE_BYTES = 16 * MAX_PAYLOAD_BYTES;
+    private static final int MAX_MESSAGE_BYTES = 16 * MAX_PAYLOAD_BYTES;
 
     private static final byte[] NO_ASSOCIATED_DATA = {};
 

@@ -12,7 +12,7 @@ import net.redwater.netdb.core.wire.ByteReader;
  */
 final class BuildReplayFilter {
     /** A full set is emptied: refusing builds instead would let anyone disable a relay for a whole period. */
-    static final int MAX_FINGERPRINTS_PER_PERIOD = 1 << 16;
+    private static final int MAX_FINGERPRINTS_PER_PERIOD = 1 << 16;
 
     private final NavigableMap<Long, FingerprintSet> setsByPeriod = new TreeMap<>();
 
@@ -21,7 +21,7 @@ final class BuildReplayFilter {
         private long[] values = new long[8];
         private int size;
 
-        boolean add(long fingerprint) {
+        boolean addFingerprint(long fingerprint) {
             int index = -Arrays.binarySearch(values, 0, size, fingerprint) - 1;
             if (index < 0) {
                 return false;
@@ -45,6 +45,6 @@ final class BuildReplayFilter {
         return Math.abs(instruction.period() - currentPeriod) <= 1
                 && setsByPeriod
                         .computeIfAbsent(instruction.period(), unused -> new FingerprintSet())
-                        .add(new ByteReader(instruction.inboundSecret()).readLong());
+                        .addFingerprint(new ByteReader(instruction.inboundSecret()).readLong());
     }
 }

@@ -22,7 +22,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 /** Admits build requests, and holds the tunnels that this router relays until they are closed or expire. */
 public final class RelayService {
     /** About 2 KB each. */
-    static final int MAX_TUNNELS = 8192;
+    private static final int MAX_TUNNELS = 8192;
 
     private static final long SWEEP_INTERVAL_MILLIS = 30_000;
 
@@ -42,6 +42,7 @@ public final class RelayService {
     private final Counter refusedCounter;
     private final Counter refusedCellCounter;
     private long flowCount;
+    private long terminatingTunnelCount;
 
     public RelayService(
             Environment environment,
@@ -92,7 +93,7 @@ public final class RelayService {
         }
         acceptedCounter.increment();
         if (nextHop == null) {
-            addTunnel(new TerminatingTunnel(this, inbound, responder, acceptedCounter.getValue()));
+            addTunnel(new TerminatingTunnel(this, inbound, responder, ++terminatingTunnelCount));
         } else {
             addTunnel(new ExtendingTunnel(this, links, inbound, responder, nextHop));
         }

@@ -65,7 +65,7 @@ final class TerminatingTunnel extends EstablishedTunnel {
                             () -> sendFrame(Frame.createControl(FrameType.RECEIPT, 0)));
         }
         service.getExchange()
-                .relay(
+                .relayRequest(
                         request,
                         flow,
                         response -> Frame.splitMessage(messageId, response).forEach(this::sendFrame));
