@@ -25,8 +25,11 @@ final class DatagramChannels {
     private static final int RECEIVE_BATCH_SIZE = 16;
     private static final int MAX_BATCHES_PER_READ = 16;
 
-    /** Absorbs a garbage collection pause. It is only a limit, which Linux caps at {@code net.core.rmem_max}. */
-    private static final int SOCKET_RECEIVE_BUFFER_BYTES = 4 << 20;
+    /**
+     * Absorbs a garbage collection pause. A larger buffer would make every reply of a saturated floodfill too late. Linux
+     * caps it at {@code net.core.rmem_max}.
+     */
+    private static final int SOCKET_RECEIVE_BUFFER_BYTES = 512 << 10;
 
     private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(256 << 10, 512 << 10);
 
