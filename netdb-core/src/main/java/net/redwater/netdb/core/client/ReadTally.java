@@ -168,7 +168,10 @@ final class ReadTally {
     private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
         Quorum seniorQuorum = ReplicaGroups.getReadQuorum(groups.senior());
         if (seniorQuorum.isMet(this::hasFirmAnswer)) {
-            return timedOut || isClosestGroupSuspect(groups) || !hasPendingReplica(groups);
+            return timedOut
+                    || ReplicaGroups.getReadQuorum(groups.closest()).isMet(this::hasFirmAnswer)
+                    || isClosestGroupSuspect(groups)
+                    || !hasPendingReplica(groups);
         }
         if (seniorQuorum.isMet(this::hasAnswer)) {
             return isExhaustive(groups, timedOut);

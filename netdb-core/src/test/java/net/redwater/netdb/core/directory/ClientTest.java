@@ -138,11 +138,11 @@ class ClientTest {
     void twoProvisionalAnswersCostNoSecondAttempt() {
         fixture.publish(1);
         assertFound(1, true);
-        long expectedMillis = measureLookupMillis();
+        long expectedMillis = measureLookupMillis(true);
 
         closest.subList(0, 2).forEach(router -> router.setIsolated(true));
 
-        assertThat(measureLookupMillis()).isEqualTo(expectedMillis);
+        assertThat(measureLookupMillis(true)).isEqualTo(expectedMillis);
     }
 
     @Test
@@ -195,6 +195,16 @@ class ClientTest {
                 (request, callback) -> fixture.network.getScheduler().schedule(10, () -> callback.accept(forged)));
 
         assertFound(1, false);
+    }
+
+    @Test
+    void quorumsOfBothGroupsNeedNoProofThatTheWitnessesAreSilent() {
+        fixture.publish(1);
+        closest.subList(0, 3).forEach(router -> router.host.crashProcess());
+        // Both tunnels now have the same last relay, which cannot establish silence.
+        fixture.clientRouter.firstTunnelName = 2;
+
+        assertThat(measureLookupMillis(false)).isLessThan(2000);
     }
 
     @Test
@@ -305,9 +315,9 @@ class ClientTest {
                 .allMatch(expiry -> expiry >= nowMillis + TestRecords.PARAMETERS.serviceLifetimeMillis());
     }
 
-    private long measureLookupMillis() {
+    private long measureLookupMillis(boolean expectedConfirmed) {
         long startMillis = fixture.network.getScheduler().getWallTimeMillis();
-        assertFound(1, true);
+        assertFound(1, expectedConfirmed);
         return fixture.network.getScheduler().getWallTimeMillis() - startMillis;
     }
 
