@@ -15,6 +15,8 @@ each decision; [docs](../docs) has the current ones.
 ## Overload
 
 - [Admission under overload](overload-admission.md)
+- [Surviving a surge of lookups and publishes](surge.md)
+- [What a publish costs, and what a failing one may cost](publish-cost.md)
 - [Batched attestation](batched-attestation.md)
 - [A saturated processor must not stay saturated](processor-overload.md)
 

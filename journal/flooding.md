@@ -15,3 +15,7 @@ replicas flood, where pushing costs nearly twice as much. A pushed body must fit
 1,100 bytes. And a receiver cannot refuse it, or ask a price, before the bytes are spent.
 
 The variants are in the commit "Add switches that compare ways of flooding", which the next commit reverts.
+
+That choice counted only bytes. On machines whose cost is per datagram we [later](publish-cost.md) began to push a first
+flood that fits its query, and stopped retries from making several replicas flood. A record of 1 KB is still offered. The same
+test now gives 1.376; we did not trace the increase.

@@ -75,9 +75,9 @@ Giving it extra room instead would only have moved the limit that an attacker fi
 out in a Bloom filter, and answers for all others. Checking the room only before a fetch was not enough: 7 concurrent sessions
 filled the store to 100%.
 
-## An open regression in the surge of hot-key.toml
+## A regression in the surge of hot-key.toml
 
 When admission control was finished, the surge failed 649 lookups. On `cc58fd5` it fails 28,946, with 505,000 tunnel builds and
 7.6 million retransmitted queries. Three changes in between are suspects: service tunnels that last 6 s, operations that keep
 retrying refusing relays, and replicas that shed a hot key. We tried to isolate them on a quarter of the network without the flash
-crowd, but that scenario failed no operation with or without any of them. The next step is to bisect at full size.
+crowd, but that scenario failed no operation with or without any of them. [Surviving a surge](surge.md) has the causes.

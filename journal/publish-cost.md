@@ -1,0 +1,42 @@
+# What a publish costs, and what a failing one may cost
+
+## Problem
+
+On [1,000 one-core machines](real-machines.md), where a datagram costs 130 to 350 µs, the first publishes saturated 7% of the
+machines for good. So we counted datagrams by type, with a temporary counter in the simulator. The scenario was `hot-key.toml` with
+600 routers, 100 floodfills, 4,000 services, 332 publishes and 1 lookup a second, and no uplink limit, crowd or surge.
+
+| Per saved publish, including idle traffic | `43cc509` | `01bf099` | Change |
+|---|---|---|---|
+| `QUERY`, `REPLY` | 71.5 | 58.1 | One flood attempt instead of 4, which sent a silent replica 12 queries. Quicker floods also cause fewer retransmissions. |
+| `UPLOAD_REQUEST` | 24.9 | 6.0 | 4 replicas ask the publisher instead of 13, and a record of up to 980 bytes travels in the `FLOOD`. |
+| `UPLOAD` | 12.7 | 3.2 | The same inline record. |
+| Builds and closes | 21.8 | 11.7 | The second tunnel is built only when the first is late: 1.07 builds instead of 1.99. |
+| `CELL`, `LINK_ACK` | 30.0 | 23.7 | Fewer builds and receipts. |
+| All datagrams | 162 | 104 | |
+| Bytes | 32.1 KB | 27.6 KB | |
+| Key agreements, calculated as 2 a query and 12 a build | 79 | 64 | |
+| Latency p50, p99, p99.9 | 911, 2,279, 2,771 ms | 937, 2,519, 3,572 ms | A hedge waits for its tunnel. |
+
+The changes were made together; the rows attribute them by datagram type. In `peak.toml`, simulated at `304f660`, the publish p99
+is 1,748 ms.
+
+## A failing publish
+
+It asked every replica about once a second, and was repeated after at most 4 s. Each retry uploaded to all replicas, and each of
+those that lacked the record flooded it: up to 156 further queries. The query now tells a replica whether to flood. Attempts and
+repetitions back off exponentially; `PublishCostTest` bounds them at 5 attempts in the first publish and 33 in five later minutes.
+
+- A publish that found no tunnel does not count as a failure, or a record would stay unsaved long after an outage.
+- The backoff first also delayed attempts with a new proof of work. Under a flood of stores the price then outran the victim, and 1
+  of its 6 publishes failed.
+- A store that asks not to be flooded is charged like one that is. Otherwise an attacker could upload to one replica for free, and
+  make twelve others fetch the record.
+
+## Not built
+
+| Option | Datagrams after the tunnel, calculated | Why not |
+|---|---|---|
+| Chosen | 56 | |
+| The last relay uploads to all replicas at once | 52 | It sends 10 KB a publish, and thin relays are the first to fill. |
+| The flood is one unacknowledged datagram, encrypted under the stamp | 44, and 24 fewer key agreements | A new datagram type, and a buffer for floods that overtake the publisher's query. |
