@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts of one lookup that go to proxies instead of replicas: when to make one, and what its response proves. */
 final class ProxyAttempts {
-    /** After this time without an answer the replicas may get one attempt, so that proxies alone cannot fail a lookup. */
+    /** After this time without an answer the replicas may get one attempt. It rescues only a small crowd from its proxies. */
     private static final long FALLBACK_DELAY_MILLIS = 5000;
 
     /** The replicas can bear the lookups of about this many proxies, so only that share of a crowd falls back. */

@@ -143,7 +143,22 @@ class ProxiedLookupTest {
     }
 
     @Test
-    void clientReturnsToTheReplicasWhenEveryProxyFails() {
+    void largeCrowdSurvivesAFifthOfItsProxiesClaimingFailedBatches() {
+        fixture.publish(1);
+        refuseLookups(replicas);
+        byte[] failedBatch = new ProxyAnswer(50, List.of(), List.of(), new byte[0]).encode();
+        overrideHandlers(
+                proxies.subList(0, (proxies.size() + 4) / 5),
+                RequestType.PROXY,
+                request -> request.reply(new byte[0], failedBatch));
+
+        for (int index = 0; index < 50; index++) {
+            assertFound(lookup(createClient("reader " + index)), 1);
+        }
+    }
+
+    @Test
+    void crowdOfTwoProxiesReturnsToTheReplicasWhenEveryProxyIsSilent() {
         fixture.publish(1);
         keepKeyHot();
         replicas.forEach(replica -> replica.handlerOverrides.clear());
