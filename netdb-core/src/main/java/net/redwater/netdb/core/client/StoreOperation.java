@@ -4,16 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.directory.StoreQuery.Delivery;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.record.InvalidRecordException;
-import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
@@ -22,10 +18,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Saves one record under one routing key (R4, R6, R8). The publisher asks every replica and counts their authenticated
- * confirmations itself, so it need not believe any floodfill about another.
- */
+/** Saves one record under one routing key: asks every replica until the {@link WriteTally} allows a result. */
 final class StoreOperation implements AttemptScheduler.Operation {
     /** Includes the time in which the pool notices that the response is late, and builds a second tunnel. */
     private static final long MIN_HEDGE_DELAY_MILLIS = 900;
@@ -58,6 +51,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private final SignedRecord record;
     private final Listener listener;
     private final ReplicaStates states = new ReplicaStates();
+    private final WriteTally tally;
     private final AttemptScheduler scheduler;
     private final WorkSolver solver;
     private long earliestAttemptMillis = Long.MIN_VALUE;
@@ -78,6 +72,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
         this.routingKey = routingKey;
         this.record = record;
         this.listener = listener;
+        tally = new WriteTally(context, routingKey, record, states, listener::isLatestPublish);
         scheduler = new AttemptScheduler(context, this);
         solver = new WorkSolver(
                 context.environment(), new StoreQuery(routingKey, record.getStamp()), scheduler::retryNow);
@@ -102,7 +97,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
         // Every attempt asks every replica, because earlier confirmations may be too old by the time it ends.
         List<Contact> targets = ReplicaGroups.findMembers(context.membership().getWriteTables(), routingKey).stream()
                 .filter(attempt::canReach)
-                .sorted(Comparator.comparing(this::hasConfirmed))
+                .sorted(Comparator.comparing(tally::hasConfirmed))
                 .limit(Request.MAX_TARGETS)
                 .toList();
         if (targets.isEmpty()) {
@@ -126,7 +121,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
                         : createFloodTargets(targets),
                 scheduler.getResponseCount() >= 2
                         ? List.of()
-                        : CompletionRules.create(targets, getQuorums(ReplicaGroups::getWriteQuorums), member -> false),
+                        : CompletionRules.create(targets, tally.getWriteQuorums(), member -> false),
                 attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
                 record.getBytes(),
                 uploadToAll,
@@ -171,18 +166,18 @@ final class StoreOperation implements AttemptScheduler.Operation {
     public long handleResponse(Attempt attempt, Request request, Response response) {
         states.recordResponse(
                 attempt, request, response, replica -> states.getState(replica).reply instanceof DirectoryReply.Stored);
-        SignedRecord newerRecord = listener.isLatestPublish() ? findNewerRecord(attempt, response) : null;
+        SignedRecord newerRecord = listener.isLatestPublish() ? tally.findNewerRecord(attempt, response) : null;
         ReplicaGroups groups = getGroups();
         if (newerRecord != null) {
             listener.handleNewerRecord(newerRecord);
-        } else if (Quorum.areMet(getQuorums(ReplicaGroups::getWriteQuorums), this::hasConfirmed)) {
+        } else if (tally.areQuorumsMet()) {
             finish(new OperationResult.Saved(record, !context.membership().isIsolated()));
-        } else if (isSufficientWithoutQuorums(groups, false)) {
+        } else if (tally.isSufficientWithoutQuorums(groups, false)) {
             finish(new OperationResult.Saved(record, false));
-        } else if (groups.getMembers().stream().allMatch(member -> hasRejected(states.getState(member)))) {
+        } else if (tally.haveAllRejected(groups)) {
             handleTimeout();
         } else {
-            savedAsLastResort |= isSufficientWithoutQuorums(groups, true);
+            savedAsLastResort |= tally.isSufficientWithoutQuorums(groups, true);
             payPrice();
         }
         return attempt.index() == 0 && !solver.isSolving() && !states.areOverloaded(groups)
@@ -210,7 +205,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     /** Solves for the lowest price at which the quorums are possible, so a few hostile replicas cannot raise it. */
     private void payPrice() {
-        List<Quorum> quorums = getQuorums(ReplicaGroups::getWriteQuorums);
+        List<Quorum> quorums = tally.getWriteQuorums();
         int maxBits = context.workBudget().getMaxBits();
         int priceBits = 0;
         for (int bits = 0; bits <= maxBits; bits++) {
@@ -227,88 +222,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     private ReplicaGroups getGroups() {
         return context.membership().getTable().getReplicas(routingKey);
-    }
-
-    /** Returns the quorums that {@code selector} gives in every table that a reader may be using. */
-    private List<Quorum> getQuorums(Function<ReplicaGroups, List<Quorum>> selector) {
-        return context.membership().getWriteTables().stream()
-                .flatMap(table -> selector.apply(table.getReplicas(routingKey)).stream())
-                .distinct()
-                .toList();
-    }
-
-    private boolean hasConfirmed(Contact replica) {
-        ReplicaState state = states.getState(replica);
-        // A replica that holds this publisher's next version has made this one obsolete, which is as good.
-        return (state.reply instanceof DirectoryReply.Stored
-                        || (claimsNewerVersion(state) && !listener.isLatestPublish()))
-                && context.getMonotonicMillis() - state.attemptStartMillis <= StoreQuery.ATTEMPT_MILLIS;
-    }
-
-    private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
-        // Sybils and their last relays can fake all the evidence below, but not an honest senior's confirmation.
-        if (context.membership().isIsolated()
-                || !ReplicaGroups.getWeakQuorum(groups.senior()).isMet(this::hasConfirmed)) {
-            return false;
-        }
-        Predicate<Contact> isSilentOrDone = member -> hasConfirmed(member)
-                || hasRejected(states.getState(member))
-                || states.getState(member).isSilent(timedOut);
-        boolean restAreSilent = groups.getMembers().stream().allMatch(isSilentOrDone);
-        if (Quorum.areMet(
-                getQuorums(each -> List.of(ReplicaGroups.getWriteQuorum(each.closest()))), this::hasConfirmed)) {
-            return restAreSilent || timedOut;
-        }
-        long closestCount = groups.closest().stream().filter(this::hasConfirmed).count();
-        if (restAreSilent
-                && closestCount >= ReplicaGroups.MIN_REPLICA_COUNT
-                && 2 * closestCount > groups.closest().size()) {
-            return true;
-        }
-        // These replicas may be the minority of a partition. So the others must have been silent for longer than an
-        // attempt: by then a minority has noticed its isolation and refuses, and the silent ones must catch up (R7).
-        boolean closestWillCatchUp = groups.closest().stream()
-                .allMatch(isSilentOrDone.and(member -> hasConfirmed(member)
-                        || hasRejected(states.getState(member))
-                        || states.getState(member).getMissSpanMillis() > StoreQuery.ATTEMPT_MILLIS));
-        boolean isValid = groups.senior().stream()
-                        .map(states::getState)
-                        .filter(StoreOperation::hasRejected)
-                        .count()
-                <= ReplicaGroups.getMaxFaultCount(groups.senior());
-        return closestWillCatchUp
-                && (ReplicaGroups.getWriteQuorum(groups.senior()).isMet(this::hasConfirmed)
-                        || (restAreSilent && isValid && closestCount >= ReplicaGroups.MIN_REPLICA_COUNT));
-    }
-
-    private static boolean claimsNewerVersion(ReplicaState state) {
-        return state.reply instanceof DirectoryReply.Rejected rejected
-                && rejected.reason() == RejectionReason.ROLLED_BACK;
-    }
-
-    private static boolean hasRejected(ReplicaState state) {
-        return state.reply instanceof DirectoryReply.Rejected && !claimsNewerVersion(state);
-    }
-
-    /** A claim of a newer version counts only with the owner's signature (R1); without it, it is a miss. */
-    private @Nullable SignedRecord findNewerRecord(Attempt attempt, Response response) {
-        SignedRecord newest = record;
-        for (Response.Reply reply : response.replies()) {
-            ReplicaState state = states.getState(reply.floodfill());
-            if (!claimsNewerVersion(state)) {
-                continue;
-            }
-            state.recordMiss(attempt);
-            try {
-                SignedRecord proof = reply.attachment() == null
-                        ? record
-                        : context.validateAttachment(record.getKey(), reply.attachment());
-                newest = proof.getStamp().isNewerThan(newest.getStamp()) ? proof : newest;
-            } catch (InvalidRecordException exception) {
-                state.reply = new DirectoryReply.Rejected(exception.getReason());
-            }
-        }
-        return newest.equals(record) ? null : newest;
     }
 
     @Override
