@@ -17,7 +17,7 @@ import net.redwater.netdb.core.runtime.Scheduler;
  * two would keep superseding each other's records.
  */
 final class PublisherTable {
-    static final int MAX_SERVICE_COUNT = 256;
+    private static final int MAX_SERVICE_COUNT = 256;
 
     /** After a single publish the tunnels are kept this long, in case another follows. */
     private static final long IDLE_TIMEOUT_MILLIS = 30_000;

@@ -61,7 +61,7 @@ public final class Share {
     }
 
     /** Returns whether the share is congested and {@code key} takes over an eighth of it. This precedes refusals. */
-    public boolean isOverFairShare(long key) {
+    boolean isOverFairShare(long key) {
         return fairAdmission != null
                 && fairAdmission.getKeyFraction(key) > MAX_FAIR_FRACTION
                 && fairAdmission.getKeyBytes(key) > MAX_FAIR_FRACTION * burstBytes
@@ -104,10 +104,7 @@ public final class Share {
             offerCount /= 2;
             pullCount /= 2;
         }
-        return getPullsPerOffer();
-    }
 
-    public double getPullsPerOffer() {
         return pullCount / offerCount;
     }
 

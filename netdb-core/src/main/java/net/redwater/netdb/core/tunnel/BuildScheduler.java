@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import net.redwater.netdb.core.overload.LeakyBucket;
-import net.redwater.netdb.core.overload.RecentLag;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
 
@@ -22,39 +20,22 @@ final class BuildScheduler {
     private static final int MAX_BUILDS = 32;
 
     /** Refusals beyond this many in a row count as late builds, so that full or hostile first hops are bypassed. */
-    private static final int EXCUSED_REFUSAL_COUNT = 4;
-
-    /** The budget of a pool that can do without further tunnels. When all relays are overloaded, builds only add load. */
-    private static final int BUDGET_BUILD_COUNT = 12;
-
-    private static final int STARVED_BUDGET_BUILD_COUNT = 2 * BUDGET_BUILD_COUNT;
-    private static final double BUDGET_BUILDS_PER_MILLI = 1.0 / 10_000;
+    private static final int TOLERATED_REFUSAL_COUNT = 4;
 
     private final OriginContext context;
     private final TunnelBuild.Listener listener;
     private final List<TunnelBuild> builds = new ArrayList<>();
-    private final LeakyBucket recentBuilds;
-    private final RecentLag recentLag;
+    private final BuildBudget budget;
     private int consecutiveLateCount;
     private int consecutiveRefusalCount;
     private long lastStartMillis;
 
     private long lastFallbackMillis = FirstHop.NEVER;
 
-    BuildScheduler(OriginContext context, TunnelBuild.Listener listener) {
+    BuildScheduler(OriginContext context, BuildBudget budget, TunnelBuild.Listener listener) {
         this.context = context;
         this.listener = listener;
-        recentLag = new RecentLag(context.environment());
-        recentBuilds = new LeakyBucket(BUDGET_BUILDS_PER_MILLI, context.getNowMillis());
-    }
-
-    /** Returns whether the pool may start builds that it could do without. A {@code starved} pool has a reserve. */
-    boolean hasBudget(boolean starved) {
-        if (recentLag.wasThreadBehind()) {
-            return false;
-        }
-        return recentBuilds.getLevel(context.getNowMillis()) + 1
-                <= (starved ? STARVED_BUDGET_BUILD_COUNT : BUDGET_BUILD_COUNT);
+        this.budget = budget;
     }
 
     /** Starts builds until {@code readyPaths} and the builds that should complete add up to {@code targetCount}. */
@@ -116,8 +97,8 @@ final class BuildScheduler {
         }
     }
 
-    boolean excuseRefusal() {
-        return ++consecutiveRefusalCount <= EXCUSED_REFUSAL_COUNT;
+    boolean tolerateRefusal() {
+        return ++consecutiveRefusalCount <= TOLERATED_REFUSAL_COUNT;
     }
 
     void recordLateBuild() {
@@ -171,7 +152,7 @@ final class BuildScheduler {
         }
         TunnelBuild build = new TunnelBuild(context, path, initiator, retry, listener);
         builds.add(build);
-        recentBuilds.addWithinCapacity(1, STARVED_BUDGET_BUILD_COUNT, context.getNowMillis());
+        budget.recordBuild();
         paths.add(path);
         build.start();
     }

@@ -2,10 +2,7 @@ package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
@@ -36,10 +33,12 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     private final OriginContext context;
     private final PoolKind kind;
     private final TunnelRanking ranking = new TunnelRanking();
+    private final BuildBudget buildBudget;
     private final BuildScheduler buildScheduler;
     private final TimeoutBackoff timeoutBackoff;
     private final DeadlineTimer maintenanceTimer;
-    private final Set<Demand> demands = new LinkedHashSet<>();
+    private final ReplacementPolicy replacementPolicy;
+    private final Demands demands = new Demands(this::handleDemandCancellation);
     private long lastDegradationMillis = FirstHop.NEVER;
 
     /** The monotonic time before which the pool needs only one tunnel. */
@@ -48,25 +47,12 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     private int consecutiveRefusalCount;
     private boolean closed;
 
-    private final class Demand implements Cancellable {
-        private final Runnable listener;
-
-        Demand(Runnable listener) {
-            this.listener = listener;
-        }
-
-        @Override
-        public void cancel() {
-            if (demands.remove(this) && !needsTunnels()) {
-                maintenanceTimer.setDeadline(context.getNowMillis() + LINGER_MILLIS);
-            }
-        }
-    }
-
     ManagedPool(OriginContext context, PoolKind kind) {
         this.context = context;
         this.kind = kind;
-        buildScheduler = new BuildScheduler(context, this);
+        replacementPolicy = new ReplacementPolicy(context, ranking);
+        buildBudget = new BuildBudget(context.environment());
+        buildScheduler = new BuildScheduler(context, buildBudget, this);
         timeoutBackoff = new TimeoutBackoff(context.environment().clock());
         maintenanceTimer = new DeadlineTimer(context.environment(), this::handleMaintenanceTimeout);
         if (needsTunnels()) {
@@ -92,8 +78,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public Cancellable addDemand(Runnable listener) {
         boolean wasIdle = !needsTunnels();
-        Demand demand = new Demand(listener);
-        demands.add(demand);
+        Cancellable demand = demands.addDemand(listener);
         if (wasIdle) {
             expansionMillis = Long.MAX_VALUE;
             ranking.getTunnels().forEach(this::scheduleExpansion);
@@ -105,7 +90,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public void close() {
         closed = true;
-        demands.clear();
+        demands.removeAll();
         releaseTunnels();
     }
 
@@ -127,8 +112,8 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     }
 
     @Override
-    public boolean excuseRefusedBuild() {
-        return buildScheduler.excuseRefusal();
+    public boolean tolerateRefusedBuild() {
+        return buildScheduler.tolerateRefusal();
     }
 
     @Override
@@ -150,21 +135,13 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         ranking.addTunnel(tunnel, context.environment().random());
         scheduleExpansion(tunnel);
         maintainTunnels();
-        notifyDemands();
+        demands.notifyListeners();
     }
 
     @Override
     public void handleVerification() {
         retireSurplusTunnels();
-        notifyDemands();
-    }
-
-    private void notifyDemands() {
-        for (Demand demand : List.copyOf(demands)) {
-            if (demands.contains(demand)) {
-                demand.listener.run();
-            }
-        }
+        demands.notifyListeners();
     }
 
     @Override
@@ -178,7 +155,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             ranking.getTunnels().forEach(other -> other.verifyHealth(TunnelHealth.UNVERIFIED));
         }
         maintainTunnels();
-        notifyDemands();
+        demands.notifyListeners();
     }
 
     @Override
@@ -217,6 +194,12 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         return !closed && (kind == PoolKind.CLIENT || !demands.isEmpty());
     }
 
+    private void handleDemandCancellation() {
+        if (!needsTunnels()) {
+            maintenanceTimer.setDeadline(context.getNowMillis() + LINGER_MILLIS);
+        }
+    }
+
     private void handleMaintenanceTimeout() {
         if (needsTunnels()) {
             maintainTunnels();
@@ -236,19 +219,17 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         long deadlineMillis = expanded ? Long.MAX_VALUE : expansionMillis;
         List<TunnelPath> paths = new ArrayList<>();
         for (OriginTunnel tunnel : ranking.getTunnels()) {
-            if (!isDueForReplacement(tunnel)
-                    && !needsRerouting(tunnel)
-                    && (!tunnel.getPath().fallback() || isOnlyAlternative(tunnel))) {
+            if (replacementPolicy.countsTowardTarget(tunnel)) {
                 paths.add(tunnel.getPath());
                 boolean provisional = tunnel.getPath().sampleSize() < RelaySource.SUFFICIENT_SAMPLE_SIZE;
                 deadlineMillis = Math.min(
                         deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
             }
         }
-        if (paths.size() < targetCount && (buildScheduler.hasBudget(isStarved()) || needsBuildsUrgently(targetCount))) {
+        if (paths.size() < targetCount && (buildBudget.allowsBuild(isStarved()) || needsBuildsUrgently(targetCount))) {
             buildScheduler.startBuilds(paths, ranking.getSuspectRelays(), targetCount);
         }
-        List<TunnelPath> workingPaths = getWorkingPaths();
+        List<TunnelPath> workingPaths = replacementPolicy.getWorkingPaths();
         if (paths.size() < targetCount || context.selector().shareFloodfillFirstHop(workingPaths)) {
             buildScheduler.startFallbackBuilds(workingPaths, ranking.countSuspectTunnels());
             deadlineMillis = nowMillis + INCOMPLETE_POLL_MILLIS;
@@ -261,35 +242,8 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             // Publishes can wait, and suspect tunnels are probably just slow.
             return kind == PoolKind.CLIENT && ranking.getTunnels().isEmpty();
         }
-        List<TunnelPath> workingPaths = getWorkingPaths();
+        List<TunnelPath> workingPaths = replacementPolicy.getWorkingPaths();
         return 2 * workingPaths.size() < targetCount || workingPaths.stream().anyMatch(TunnelPath::fallback);
-    }
-
-    private List<TunnelPath> getWorkingPaths() {
-        return ranking.getTunnels().stream()
-                .filter(tunnel -> tunnel.getHealth() != TunnelHealth.SUSPECT && !isDueForReplacement(tunnel))
-                .map(OriginTunnel::getPath)
-                .toList();
-    }
-
-    /** One suspect tunnel is usually a lost datagram. Several are an outage, so their last probes are not awaited. */
-    private boolean isDueForReplacement(OriginTunnel tunnel) {
-        return context.getNowMillis() >= tunnel.getExpiryMillis()
-                || context.selector().hasSampleGrownSince(tunnel.getPath().sampleSize())
-                || (tunnel.getHealth() == TunnelHealth.SUSPECT && ranking.countSuspectTunnels() > 1);
-    }
-
-    /** Full relays refuse builds too, so a replacement moves the load to relays that have room for it. */
-    private boolean needsRerouting(OriginTunnel tunnel) {
-        return tunnel.isCongested() && ranking.isCongested();
-    }
-
-    /** Returns whether {@code tunnel} alone can reach the floodfill that is the first hop of all others (R11). */
-    private boolean isOnlyAlternative(OriginTunnel tunnel) {
-        List<TunnelPath> paths = new ArrayList<>(getWorkingPaths());
-        return !context.selector().shareFloodfillFirstHop(paths)
-                && paths.remove(tunnel.getPath())
-                && context.selector().shareFloodfillFirstHop(paths);
     }
 
     /** New tunnels count only once their probe has a result. Until then it is unknown which of them to keep. */
@@ -297,15 +251,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         List<OriginTunnel> tunnels = ranking.getTunnels();
         tunnels.removeIf(tunnel -> tunnel.getHealth() == TunnelHealth.NEW);
         while (tunnels.size() > kind.getTunnelCount()) {
-            OriginTunnel surplus = Collections.max(
-                    tunnels,
-                    Comparator.<OriginTunnel, Boolean>comparing(tunnel -> tunnel.getHealth() == TunnelHealth.SUSPECT)
-                            .thenComparing(this::isDueForReplacement)
-                            .thenComparing(tunnel -> !isOnlyAlternative(tunnel))
-                            .thenComparing(OriginTunnel::isCongested)
-                            .thenComparing(OriginTunnel::isUnreliable)
-                            .thenComparing(tunnel -> tunnel.getPath().fallback())
-                            .thenComparing(OriginTunnel::getCreationMillis));
+            OriginTunnel surplus = replacementPolicy.selectSurplusTunnel(tunnels);
             tunnels.remove(surplus);
             retireTunnel(surplus);
         }

@@ -24,7 +24,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
         void handleLateBuild();
 
         /** Reports that a relay has refused a build. Returns false if the build is to count as late. */
-        boolean excuseRefusedBuild();
+        boolean tolerateRefusedBuild();
 
         /** {@code tunnel} is null if the build timed out or was refused. */
         void handleBuildEnd(TunnelBuild build, @Nullable OriginTunnel tunnel);
@@ -104,7 +104,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
 
     @Override
     public void handleRefusal() {
-        if (!late && !listener.excuseRefusedBuild()) {
+        if (!late && !listener.tolerateRefusedBuild()) {
             reportLateBuild();
         }
         abandonBuild();

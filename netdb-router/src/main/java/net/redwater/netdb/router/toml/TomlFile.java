@@ -52,8 +52,8 @@ public final class TomlFile {
         return result;
     }
 
-    /** Returns {@code text} as a TOML string literal, for code that writes files. */
-    public static String quoteString(String text) {
+    /** Returns {@code text} as a TOML string literal. */
+    static String quoteString(String text) {
         return "\"" + Toml.tomlEscape(text) + "\"";
     }
 }

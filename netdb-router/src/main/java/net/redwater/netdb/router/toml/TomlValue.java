@@ -68,7 +68,7 @@ public final class TomlValue {
     }
 
     /** Returns a duration in the syntax of {@link Durations}. */
-    public long asDurationMillis() {
+    private long asDurationMillis() {
         if (value instanceof String) {
             return parse(Durations::parseMillis);
         }
