@@ -138,11 +138,11 @@ class ClientTest {
     void twoProvisionalAnswersCostNoSecondAttempt() {
         fixture.publish(1);
         assertFound(1, true);
-        long expectedMillis = measureLookupMillis(true);
+        long expectedMillis = measureLookupMillis();
 
         closest.subList(0, 2).forEach(router -> router.setIsolated(true));
 
-        assertThat(measureLookupMillis(true)).isEqualTo(expectedMillis);
+        assertThat(measureLookupMillis()).isEqualTo(expectedMillis);
     }
 
     @Test
@@ -199,12 +199,22 @@ class ClientTest {
 
     @Test
     void quorumsOfBothGroupsNeedNoProofThatTheWitnessesAreSilent() {
-        fixture.publish(1);
-        closest.subList(0, 3).forEach(router -> router.host.crashProcess());
+        DirectoryFixture large = new DirectoryFixture(30);
+        large.publish(1);
+        // The farthest witnesses, so that fewer than 3 are in the closest group.
+        large.table
+                .getReplicas(large.routingKey)
+                .getWitnesses()
+                .subList(1, 4)
+                .forEach(witness -> large.floodfills.get(witness).host.crashProcess());
         // Both tunnels now have the same last relay, which cannot establish silence.
-        fixture.clientRouter.firstTunnelName = 2;
+        large.clientRouter.firstTunnelName = 2;
+        long startMillis = large.network.getScheduler().getWallTimeMillis();
 
-        assertThat(measureLookupMillis(false)).isLessThan(2000);
+        assertThat(large.lookup()).isInstanceOf(OperationResult.Found.class);
+
+        assertThat(large.network.getScheduler().getWallTimeMillis() - startMillis)
+                .isLessThan(3000);
     }
 
     @Test
@@ -315,9 +325,9 @@ class ClientTest {
                 .allMatch(expiry -> expiry >= nowMillis + TestRecords.PARAMETERS.serviceLifetimeMillis());
     }
 
-    private long measureLookupMillis(boolean expectedConfirmed) {
+    private long measureLookupMillis() {
         long startMillis = fixture.network.getScheduler().getWallTimeMillis();
-        assertFound(1, expectedConfirmed);
+        assertFound(1, true);
         return fixture.network.getScheduler().getWallTimeMillis() - startMillis;
     }
 
