@@ -18,6 +18,7 @@ each decision; [docs](../docs) has the current ones.
 - [Surviving a surge of lookups and publishes](surge.md)
 - [What a publish costs, and what a failing one may cost](publish-cost.md)
 - [Batched attestation](batched-attestation.md)
+- [Referrals that steer hot keys](hot-key-referrals.md)
 - [A saturated processor must not stay saturated](processor-overload.md)
 
 ## Membership and presence
