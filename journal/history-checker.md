@@ -80,3 +80,5 @@ Seeds 1 to 500 on the routers of `43cc509`, with all changes together:
 |---|---|
 | Before | 262, 414 |
 | After | 414; 177 (3 of 7 replicas are new, and 1 has crashed); 494 (the reader is cut off with all 8 closest, and 6 of them restart there) |
+
+Among seeds 501 to 1,500, three more failed than the [earlier exploration](random-scenarios.md) lists: 662, 750 and 1230.

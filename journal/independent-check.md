@@ -34,6 +34,27 @@ reproduce a run.
 | `restores` | `43cc509`, `93b4783` | In 2 of 3 runs, 2 lookups ended `REJECTED` after 9.3 s with only 2 replicas not ready. Concurrent lookups of the same identity kept accepting newer versions than each retry brought. |
 | `overload` | `93b4783` | When 2 floodfills restarted at 16 KB/s, one reader failed 44 lookups with "no tunnel delivered a response". 6 calls took slightly over 10 s. |
 | `partitions` | `93b4783` | 1 lookup, begun 0.5 s after 2 replicas returned, ended with "too few replicas answered". |
+| `overload` | `e49e3f6` | 8 s after all 8 closest had restarted, one reader failed 53 lookups with "no tunnel delivered a response". |
+
+The first finding led to `RetainedRecords` keeping a record for pending lookups. The counts in `overload` match a retry budget
+that allowed about 10 of a reader's 64 pending lookups to leave a broken tunnel: in a unit test on `e49e3f6`, one refusal of a
+burst of 64 failed 54 of them. Retries that succeed are now refunded. Neither those runs nor the `partitions` failure were
+traced, so these causes are inferred.
+
+The other runs passed: `kills`, `removal`, `overload` with 16 readers and, after the correction below, `partitions` on `43cc509`;
+`partitions` and `restores` on `e49e3f6`; `overload` on `ef16c1e`.
+
+## The run after the fixes
+
+Commit `4766113`, with `--seed 3 --jobs 3`, in 7 minutes. It was run once, and all 12 checks had **0 violations**.
+
+| Schedule | Saves | Service lookups | Inside promise 1's precondition | `BUSY` or `UNAVAILABLE`, all outside it | Promise 3 cases | Promise 4 cases |
+|---|---|---|---|---|---|---|
+| `kills` | 1,424 | 28,501 | 25,674 | 12 | 18,440 | 63,325 |
+| `restores` | 1,256 | 27,544 | 22,313 | 0 | 26,093 | 133,104 |
+| `partitions` | 1,363 | 22,266 | 17,838 | 118 | 25,402 | 81,381 |
+| `removal` | 1,796 | 47,662 | 42,472 | 0 | 58,508 | 207,837 |
+| `overload` | 1,219 | 46,768 | 34,084 | 913 | 4,020 | 40,050 |
 
 ## Wrong guesses in the tool
 
