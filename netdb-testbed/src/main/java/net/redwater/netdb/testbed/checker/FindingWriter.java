@@ -59,7 +59,7 @@ final class FindingWriter {
     }
 
     private void addFinding(FindingKind kind, long count, long timeMicros, Supplier<String> description) {
-        report.findings().add(kind, count, report.measurement().toSeconds(timeMicros), description);
+        report.findings().addFindings(kind, count, report.measurement().toSeconds(timeMicros), description);
     }
 
     private String formatOperation(Operation operation) {

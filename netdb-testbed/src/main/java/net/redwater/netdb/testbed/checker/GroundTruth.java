@@ -11,7 +11,7 @@ import net.redwater.netdb.testbed.history.PublishHistory;
 /** What the checker knows to be true: the scenario's routers and faults, and the publishes of all hosts. */
 final class GroundTruth {
     private final List<RouterTimeline> routers;
-    private final Reachability reachability;
+    private final Topology topology;
     private final KeySpace keySpace;
     private final FloodfillTrie floodfills;
     private final Map<KeyId, KeyHistory> publishedKeys = new LinkedHashMap<>();
@@ -19,11 +19,11 @@ final class GroundTruth {
     /** {@code routers} is ordered by router index. */
     GroundTruth(
             List<RouterTimeline> routers,
-            Reachability reachability,
+            Topology topology,
             AdmissionDelay readmissionDelay,
             KeySpace keySpace,
             PublishHistory publishes) {
-        this.reachability = reachability;
+        this.topology = topology;
         RemovalEstimator estimator = new RemovalEstimator(routers, readmissionDelay);
         this.routers = routers.stream()
                 .map(router -> router.withAdmission(estimator.estimateAdmission(router))
@@ -40,8 +40,8 @@ final class GroundTruth {
         return routers;
     }
 
-    Reachability getReachability() {
-        return reachability;
+    Topology getTopology() {
+        return topology;
     }
 
     RouterTimeline getRouter(int routerIndex) {

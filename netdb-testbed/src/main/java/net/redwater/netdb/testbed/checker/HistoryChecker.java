@@ -37,7 +37,7 @@ public final class HistoryChecker {
      * @param publishes the publishes of all hosts
      * @param clockAllowanceMicros how far two hosts' clocks may differ; 0 for a single host
      */
-    public static PartialReport check(
+    public static PartialReport checkHistory(
             Plan plan,
             long measuredStartMicros,
             HostHistory history,
@@ -46,7 +46,7 @@ public final class HistoryChecker {
         PlanTranslator translator = new PlanTranslator(plan, measuredStartMicros);
         GroundTruth truth = new GroundTruth(
                 translator.createTimelines(),
-                translator.createReachability(),
+                translator.createTopology(),
                 translator.createAdmissionDelay(0),
                 new PlannedKeySpace(plan),
                 publishes);
@@ -54,7 +54,7 @@ public final class HistoryChecker {
     }
 
     PartialReport checkHost(HostHistory history) {
-        history.finish();
+        history.finishRecording();
         SnapshotIndex snapshots = new SnapshotIndex(history);
         for (RouterRecorder recorder : history.getRecorders()) {
             report.incrementCount(CheckCount.ROUTERS);

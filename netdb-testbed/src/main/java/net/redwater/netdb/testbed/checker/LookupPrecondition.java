@@ -81,7 +81,7 @@ final class LookupPrecondition {
 
     /** A new router must not take its table from a single floodfill, which could then choose its replicas and relays. */
     private boolean isTablePossible() {
-        long joinMicros = truth.getReachability().joinMicros().applyAsLong(reader.index());
+        long joinMicros = truth.getTopology().joinMicros().applyAsLong(reader.index());
         return hasRouters(
                 MIN_TABLE_SOURCE_COUNT, founder -> founder.isListedAt(0) && !isOutOfContactSince(founder, joinMicros));
     }
@@ -89,7 +89,7 @@ final class LookupPrecondition {
     private boolean isTunnelPossible() {
         return hasRouters(
                 TUNNEL_RELAY_COUNT,
-                relay -> truth.getReachability().canRelay(relay, reader.index(), startMicros, endMicros));
+                relay -> truth.getTopology().canRelay(relay, reader.index(), startMicros, endMicros));
     }
 
     private boolean hasRouters(int minCount, Predicate<RouterTimeline> filter) {
@@ -97,6 +97,6 @@ final class LookupPrecondition {
     }
 
     private boolean isSeparatedFrom(int routerIndex, long fromMicros, long untilMicros) {
-        return truth.getReachability().areSeparated(reader.index(), routerIndex, fromMicros, untilMicros);
+        return truth.getTopology().areSeparated(reader.index(), routerIndex, fromMicros, untilMicros);
     }
 }

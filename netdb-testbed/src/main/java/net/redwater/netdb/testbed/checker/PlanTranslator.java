@@ -36,10 +36,10 @@ final class PlanTranslator {
         return plan.getRouters().stream().map(this::createTimeline).toList();
     }
 
-    Reachability createReachability() {
-        return new Reachability(
+    Topology createTopology() {
+        return new Topology(
                 plan.getPartitions().stream()
-                        .map(group -> new Reachability.Partition(toPeriod(group.interval()), group.memberIndexes()))
+                        .map(group -> new Topology.Partition(toPeriod(group.interval()), group.memberIndexes()))
                         .toList(),
                 routerIndex -> getJoinMicros(plan.getRouters().get(routerIndex)),
                 routerIndex -> plan.getRouters().get(routerIndex).isFirewalled());

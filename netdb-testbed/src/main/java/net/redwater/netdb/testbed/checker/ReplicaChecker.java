@@ -13,7 +13,7 @@ import net.redwater.netdb.testbed.report.PartialReport;
 final class ReplicaChecker implements ReplicaLog.Visitor {
     private static final long CONVERGENCE_MICROS = 60_000_000;
 
-    private record Acknowledgement(Neighborhood neighborhood, Operation publish, long timeMicros) {}
+    private record Acknowledgment(Neighborhood neighborhood, Operation publish, long timeMicros) {}
 
     private final GroundTruth truth;
     private final RouterTimeline replica;
@@ -21,7 +21,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     private final SnapshotIndex snapshots;
     private final PartialReport report;
     private final FindingWriter findings;
-    private final Map<Long, Acknowledgement> acknowledgementsByPosition = new LinkedHashMap<>();
+    private final Map<Long, Acknowledgment> acknowledgmentsByPosition = new LinkedHashMap<>();
 
     ReplicaChecker(
             GroundTruth truth,
@@ -38,17 +38,17 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     }
 
     @Override
-    public void handleAcknowledgement(long position, long version, long timeMicros) {
+    public void handleAcknowledgment(long position, long version, long timeMicros) {
         PlacementIndex.Entry entry = placements.findEntry(position);
         Operation publish = entry == null ? null : entry.key().findPublish(version);
         if (entry == null || publish == null) {
             return;
         }
-        Acknowledgement previous = acknowledgementsByPosition.get(position);
+        Acknowledgment previous = acknowledgmentsByPosition.get(position);
         if (previous == null
                 || version >= previous.publish().version()
                 || !replica.isTrustworthy(previous.timeMicros(), timeMicros)) {
-            acknowledgementsByPosition.put(position, new Acknowledgement(entry.neighborhood(), publish, timeMicros));
+            acknowledgmentsByPosition.put(position, new Acknowledgment(entry.neighborhood(), publish, timeMicros));
         }
     }
 
@@ -60,12 +60,12 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
                 versionsByPosition.getOrDefault(neighborhood.position(), 0L),
                 timeMicros,
                 wallTimeMillis);
-        acknowledgementsByPosition
+        acknowledgmentsByPosition
                 .values()
-                .removeIf(acknowledgement -> acknowledgement.publish().expiresAtMillis() <= wallTimeMillis
-                        || !replica.isTrustworthy(acknowledgement.timeMicros(), timeMicros));
-        for (Acknowledgement acknowledgement : acknowledgementsByPosition.values()) {
-            checkDurability(acknowledgement, snapshot.apply(acknowledgement.neighborhood()));
+                .removeIf(acknowledgment -> acknowledgment.publish().expiresAtMillis() <= wallTimeMillis
+                        || !replica.isTrustworthy(acknowledgment.timeMicros(), timeMicros));
+        for (Acknowledgment acknowledgment : acknowledgmentsByPosition.values()) {
+            checkDurability(acknowledgment, snapshot.apply(acknowledgment.neighborhood()));
         }
         if (!replica.isFaulty(timeMicros - CONVERGENCE_MICROS, timeMicros)) {
             for (PlacementIndex.Entry entry : placements.getEntries(replica.index())) {
@@ -74,11 +74,11 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         }
     }
 
-    private void checkDurability(Acknowledgement acknowledgement, HeldVersion held) {
+    private void checkDurability(Acknowledgment acknowledgment, HeldVersion held) {
         report.incrementCount(CheckCount.PROMISE_4_ACKNOWLEDGEMENTS);
-        if (held.version() < acknowledgement.publish().version()) {
-            String problem = "loss of the record acknowledged at " + findings.formatTime(acknowledgement.timeMicros());
-            findings.addSnapshot(FindingKind.PROMISE_4, problem, held, acknowledgement.publish());
+        if (held.version() < acknowledgment.publish().version()) {
+            String problem = "loss of the record acknowledged at " + findings.formatTime(acknowledgment.timeMicros());
+            findings.addSnapshot(FindingKind.PROMISE_4, problem, held, acknowledgment.publish());
         }
     }
 

@@ -41,7 +41,7 @@ final class SnapshotIndex {
         }
 
         @Override
-        public void handleAcknowledgement(long position, long version, long timeMicros) {}
+        public void handleAcknowledgment(long position, long version, long timeMicros) {}
 
         @Override
         public void handleSnapshot(Map<Long, Long> versionsByPosition, long timeMicros, long wallTimeMillis) {

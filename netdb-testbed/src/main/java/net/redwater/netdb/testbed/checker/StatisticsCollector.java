@@ -33,8 +33,9 @@ final class StatisticsCollector {
         if (!measurement.contains(lookup.scheduledMicros())) {
             return;
         }
-        (liveSave != null || lookup.isFound() ? report.liveKeyLookups() : report.missingKeyLookups()).add(lookup);
-        getInterval(lookup).getLookups().add(lookup);
+        (liveSave != null || lookup.isFound() ? report.liveKeyLookups() : report.missingKeyLookups())
+                .addOperation(lookup);
+        getInterval(lookup).getLookups().addOperation(lookup);
         for (TargetStatistics statistics : report.targets()) {
             addToTarget(statistics, lookup, liveSave);
         }
@@ -48,8 +49,8 @@ final class StatisticsCollector {
                 .addStoresOfPublish(
                         truth.getKeySpace().countRoutingKeys(publish.key(), publish.getStartWallTimeMillis()));
         if (publish.key().kind() == KeyId.Kind.SERVICE) {
-            report.publishes().add(publish);
-            getInterval(publish).getPublishes().add(publish);
+            report.publishes().addOperation(publish);
+            getInterval(publish).getPublishes().addOperation(publish);
         }
     }
 
@@ -87,12 +88,12 @@ final class StatisticsCollector {
         if (!lookup.key().equals(targetKey)) {
             if (target.flashCrowd()
                     && !Collections.disjoint(getClosest(targetKey, lookup), getClosest(lookup.key(), lookup))) {
-                (started ? statistics.neighborsDuring() : statistics.neighborsBefore()).add(lookup);
+                (started ? statistics.neighborsDuring() : statistics.neighborsBefore()).addOperation(lookup);
             }
         } else if (started) {
-            statistics.lookups().add(lookup);
+            statistics.lookups().addOperation(lookup);
             if (liveSave != null && FreshnessChecker.isStale(lookup, liveSave)) {
-                statistics.staleLookups().add(lookup);
+                statistics.staleLookups().addOperation(lookup);
             }
         }
     }

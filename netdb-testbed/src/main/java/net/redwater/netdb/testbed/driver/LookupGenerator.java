@@ -59,8 +59,9 @@ final class LookupGenerator {
 
     /** Timers have a resolution of 1 ms. A finer start time would add the rounding error to every latency. */
     private long drawStartMillis() {
-        nextLookupMillis =
-                plan.getWorkload().getLookupRate().advance(nextLookupMillis, -StrictMath.log1p(-random.nextDouble()));
+        nextLookupMillis = plan.getWorkload()
+                .getLookupRate()
+                .advanceTime(nextLookupMillis, -StrictMath.log1p(-random.nextDouble()));
         return (long) Math.floor(nextLookupMillis);
     }
 

@@ -133,7 +133,7 @@ public final class RouterMachine {
         if (destinationIndex < 0) {
             return;
         }
-        long delayMicros = link.transmit(destinationIndex, datagram.length, host.getTimeMicros());
+        long delayMicros = link.transmitDatagram(destinationIndex, datagram.length, host.getTimeMicros());
         if (delayMicros != RouterLink.DROPPED) {
             host.send(destinationIndex, datagram, delayMicros);
         }

@@ -15,7 +15,7 @@ import net.redwater.netdb.testbed.report.Report;
 public record RunResult(Plan plan, long measuredStartMicros, HostHistory history, SortedMap<String, Long> counters) {
     /** Checks a run whose routers were all on this host. The arguments are copied into the report. */
     public Report createReport(String mode, String crypto) {
-        PartialReport part = HistoryChecker.check(plan, measuredStartMicros, history, history.getPublishes(), 0);
+        PartialReport part = HistoryChecker.checkHistory(plan, measuredStartMicros, history, history.getPublishes(), 0);
         return Report.create(plan, part, mode, crypto);
     }
 }

@@ -116,7 +116,7 @@ final class ServiceAgent {
         }
         RateSchedule rate = context.plan.getWorkload().getPublishRate();
         return timeline.toMicros(
-                Math.round(rate.advance((double) timeline.toScenarioMillis(fromMicros), intervalShare)));
+                Math.round(rate.advanceTime((double) timeline.toScenarioMillis(fromMicros), intervalShare)));
     }
 
     private void publishRecord(long scheduledMicros) {

@@ -29,7 +29,7 @@ final class AnonymityMonitor {
     private static final int SAMPLE_INTERVAL = 64;
     private static final int SCANS_PER_SAMPLE = 3;
 
-    /** Shorter tunnel datagrams are acknowledgements, which are not forwarded. */
+    /** Shorter tunnel datagrams are acknowledgments, which are not forwarded. */
     private static final int MIN_CELL_BYTES = 96;
 
     private final LongSupplier clockMicros;
@@ -49,15 +49,15 @@ final class AnonymityMonitor {
         this.clockMicros = clockMicros;
     }
 
-    CryptoSuite observe(CryptoSuite crypto) {
+    CryptoSuite observeCrypto(CryptoSuite crypto) {
         return new KeyObservingCryptoSuite(crypto, keyPair -> {
             if (sendingThroughTunnel) {
-                anonymousEphemeralKeys.add(keyPair.getPublicKey(), 0);
+                anonymousEphemeralKeys.addPattern(keyPair.getPublicKey(), 0);
             }
         });
     }
 
-    TunnelPool observe(TunnelPool pool) {
+    TunnelPool observePool(TunnelPool pool) {
         int poolId = poolCount++;
         return new DecoratedTunnelPool(pool, tunnel -> (request, callback) -> {
             checkRequest(poolId, tunnel, request);
@@ -95,7 +95,7 @@ final class AnonymityMonitor {
                         || payload[0] == RequestType.STORE.getCode()
                         || payload[0] == RequestType.PROXY.getCode());
         if (hasRoutingKey && payloadCount++ % SAMPLE_INTERVAL == 0) {
-            routingKeys.add(payload, 1);
+            routingKeys.addPattern(payload, 1);
             pendingScanCount = SCANS_PER_SAMPLE;
         }
     }
@@ -105,7 +105,7 @@ final class AnonymityMonitor {
                 && datagram.length >= MIN_CELL_BYTES
                 && cellCount++ % SAMPLE_INTERVAL == 0) {
             for (int quarter = 1; quarter <= 4; quarter++) {
-                cellBytes.add(datagram, quarter * datagram.length / 4 - Long.BYTES);
+                cellBytes.addPattern(datagram, quarter * datagram.length / 4 - Long.BYTES);
             }
             pendingScanCount = SCANS_PER_SAMPLE;
         }

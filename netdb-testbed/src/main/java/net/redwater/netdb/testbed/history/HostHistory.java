@@ -18,11 +18,7 @@ public final class HostHistory {
         this.clockMicros = clockMicros;
     }
 
-    public RouterRecorder createRecorder(int routerIndex) {
-        return createRecorder(routerIndex, clockMicros);
-    }
-
-    /** Creates a recorder with its own clock, for a simulator whose threads are at different virtual times. */
+    /** Creates a recorder. Each has its own clock, because a simulator's threads are at different virtual times. */
     public RouterRecorder createRecorder(int routerIndex, LongSupplier routerClockMicros) {
         RouterRecorder recorder = new RouterRecorder(routerIndex, routerClockMicros);
         if (recorders.putIfAbsent(routerIndex, recorder) != null) {
@@ -54,13 +50,13 @@ public final class HostHistory {
     }
 
     /** Ends recording: pending operations become {@link Outcome#UNFINISHED}. Idempotent. */
-    public void finish() {
-        recorders.values().forEach(RouterRecorder::finish);
+    public void finishRecording() {
+        recorders.values().forEach(RouterRecorder::finishRecording);
     }
 
     /** Ends recording and returns the publishes of this host. */
     public PublishHistory getPublishes() {
-        finish();
+        finishRecording();
         List<Operation> publishes = new ArrayList<>();
         recorders.values().forEach(recorder -> recorder.forEachPublish(publishes::add));
         return new PublishHistory(publishes);

@@ -6,7 +6,7 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.testbed.hostile.ForwardingRequest;
 import org.jspecify.annotations.Nullable;
 
-/** A store or flood whose acknowledgement goes into the floodfill's history as well as to the requester. */
+/** A store or flood whose acknowledgment goes into the floodfill's history as well as to the requester. */
 final class ObservedStoreRequest extends ForwardingRequest {
     private final RouterRecorder recorder;
 
@@ -19,7 +19,7 @@ final class ObservedStoreRequest extends ForwardingRequest {
     public void reply(byte[] payload, byte @Nullable [] attachment) {
         if (DirectoryReply.decode(payload) instanceof DirectoryReply.Stored) {
             StoreQuery query = StoreQuery.decode(getPayload());
-            recorder.recordAcknowledgement(query.routingKey(), query.stamp().version());
+            recorder.recordAcknowledgment(query.routingKey(), query.stamp().version());
         }
         super.reply(payload, attachment);
     }

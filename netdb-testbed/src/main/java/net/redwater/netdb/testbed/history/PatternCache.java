@@ -13,7 +13,7 @@ final class PatternCache {
     private long @Nullable [] patterns;
 
     /** Remembers the 8 bytes at {@code offset}, possibly in place of an older pattern. */
-    void add(byte[] bytes, int offset) {
+    void addPattern(byte[] bytes, int offset) {
         if (patterns == null) {
             patterns = new long[SLOT_COUNT];
         }

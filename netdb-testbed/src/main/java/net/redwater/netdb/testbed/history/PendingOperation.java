@@ -46,7 +46,7 @@ final class PendingOperation {
         return nowMicros - startMicros > Operation.DEADLINE_MICROS;
     }
 
-    Operation complete(Outcome outcome, long endMicros, long clockOffsetMillis) {
+    Operation toOperation(Outcome outcome, long endMicros, long clockOffsetMillis) {
         return new Operation(
                 routerIndex,
                 key,

@@ -6,20 +6,20 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.RoutingKey;
 
 /**
- * The acknowledgements and snapshots of one floodfill, in order. A snapshot is stored as its differences from the
+ * The acknowledgments and snapshots of one floodfill, in order. A snapshot is stored as its differences from the
  * previous one, and a routing key as its first 64 bits, its position.
  */
 public final class ReplicaLog {
     /** Receives the entries of a log. */
     public interface Visitor {
         /** The floodfill told a peer that {@code version} is on its disk. */
-        void handleAcknowledgement(long position, long version, long timeMicros);
+        void handleAcknowledgment(long position, long version, long timeMicros);
 
         /** {@code versionsByPosition} is valid only during the call; {@code wallTimeMillis} is the floodfill's clock. */
         void handleSnapshot(Map<Long, Long> versionsByPosition, long timeMicros, long wallTimeMillis);
     }
 
-    private static final int ACKNOWLEDGEMENT = 0;
+    private static final int ACKNOWLEDGMENT = 0;
     private static final int PUT = 1;
     private static final int REMOVE = 2;
     private static final int SNAPSHOT = 3;
@@ -31,8 +31,8 @@ public final class ReplicaLog {
 
     ReplicaLog() {}
 
-    void addAcknowledgement(long position, long version, long timeMicros) {
-        log.append(ACKNOWLEDGEMENT).append(position).append(version).append(timeMicros);
+    void addAcknowledgment(long position, long version, long timeMicros) {
+        log.append(ACKNOWLEDGMENT).append(position).append(version).append(timeMicros);
     }
 
     void addSnapshot(Map<RoutingKey, SignedRecord> records, long timeMicros, long wallTimeMillis) {
@@ -66,7 +66,7 @@ public final class ReplicaLog {
         Map<Long, Long> versionsByPosition = new HashMap<>();
         for (VarintLog.Cursor cursor = log.createCursor(); cursor.hasNext(); ) {
             switch ((int) cursor.read()) {
-                case ACKNOWLEDGEMENT -> visitor.handleAcknowledgement(cursor.read(), cursor.read(), cursor.read());
+                case ACKNOWLEDGMENT -> visitor.handleAcknowledgment(cursor.read(), cursor.read(), cursor.read());
                 case PUT -> versionsByPosition.put(cursor.read(), cursor.read());
                 case REMOVE -> versionsByPosition.remove(cursor.read());
                 case CLEAR -> versionsByPosition.clear();

@@ -57,7 +57,7 @@ public final class RouterRecorder implements NodeObserver {
             environment.transport().send(destination, datagram);
         };
         return environment
-                .withCrypto(anonymityMonitor.observe(environment.crypto()))
+                .withCrypto(anonymityMonitor.observeCrypto(environment.crypto()))
                 .withTransport(transport);
     }
 
@@ -84,7 +84,7 @@ public final class RouterRecorder implements NodeObserver {
 
             @Override
             public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
-                return anonymityMonitor.observe(interceptors.interceptPool(pool, directChannel));
+                return anonymityMonitor.observePool(interceptors.interceptPool(pool, directChannel));
             }
         };
     }
@@ -118,8 +118,8 @@ public final class RouterRecorder implements NodeObserver {
     }
 
     /** Records that this floodfill has told a peer that {@code version} is on its disk. */
-    public void recordAcknowledgement(RoutingKey routingKey, long version) {
-        replicaLog.addAcknowledgement(routingKey.position(), version, clockMicros.getAsLong());
+    public void recordAcknowledgment(RoutingKey routingKey, long version) {
+        replicaLog.addAcknowledgment(routingKey.position(), version, clockMicros.getAsLong());
     }
 
     /** Records that the router has crashed or quit, which abandons its pending operations. */
@@ -179,7 +179,7 @@ public final class RouterRecorder implements NodeObserver {
         importedState = increment.openState();
     }
 
-    void finish() {
+    void finishRecording() {
         closeImportedState();
         endPendingOperations(Outcome.UNFINISHED);
         trafficLog.flush();
@@ -245,6 +245,6 @@ public final class RouterRecorder implements NodeObserver {
 
     private Operation completeOperation(PendingOperation operation, Outcome outcome) {
         long nowMicros = clockMicros.getAsLong();
-        return operation.complete(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000);
+        return operation.toOperation(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000);
     }
 }

@@ -4,7 +4,7 @@ package net.redwater.netdb.testbed.history;
 public enum TrafficCounter {
     DATAGRAMS,
     TOTAL_BYTES,
-    /** Cells, builds and acknowledgements on the links of tunnels; their content is not observable. */
+    /** Cells, builds and acknowledgments on the links of tunnels; their content is not observable. */
     TUNNEL_BYTES,
     /** Lookups between last relays and floodfills, and the requests to and from proxies. */
     LOOKUP_BYTES,

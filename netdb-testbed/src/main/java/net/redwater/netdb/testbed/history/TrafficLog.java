@@ -24,7 +24,7 @@ public final class TrafficLog {
         this.clockMicros = clockMicros;
     }
 
-    /** Reads the clock, so that the following calls of {@link #add} count toward the present second. */
+    /** Reads the clock, so that the following calls of {@link #addAmount} count toward the present second. */
     void updateTime() {
         long second = clockMicros.getAsLong() / 1_000_000;
         if (second != currentSecond) {
@@ -33,7 +33,7 @@ public final class TrafficLog {
         }
     }
 
-    void add(TrafficCounter counter, int amount) {
+    void addAmount(TrafficCounter counter, int amount) {
         int index = COUNTERS.indexOf(counter);
         sums[index] += amount;
         counterMask |= 1 << index;

@@ -31,10 +31,10 @@ final class TrafficMonitor {
         int wireBytes = destination.getWireBytes(datagram.length);
         DatagramType type = DatagramType.find(datagram);
         log.updateTime();
-        log.add(TrafficCounter.DATAGRAMS, 1);
-        log.add(TrafficCounter.TOTAL_BYTES, wireBytes);
+        log.addAmount(TrafficCounter.DATAGRAMS, 1);
+        log.addAmount(TrafficCounter.TOTAL_BYTES, wireBytes);
         if (Datagrams.isTunnelTraffic(datagram)) {
-            log.add(TrafficCounter.TUNNEL_BYTES, wireBytes);
+            log.addAmount(TrafficCounter.TUNNEL_BYTES, wireBytes);
         } else if (type == DatagramType.REPLY
                 || type == DatagramType.ATTACHMENT
                 || type == DatagramType.UPLOAD_REQUEST) {
@@ -53,7 +53,10 @@ final class TrafficMonitor {
         }
     }
 
-    /** Receives the type of the most recent QUERY, which the router has now decrypted. */
+    /**
+     * Receives the type of a QUERY that the router has decrypted, and attributes it to the most recent one. That is exact
+     * unless key agreements are queueing.
+     */
     void handleRequest(RequestType type) {
         if (type != RequestType.LOOKUP) {
             typesByQueryId.put(lastQueryId, type);
@@ -64,10 +67,10 @@ final class TrafficMonitor {
 
     private void addExchangeBytes(int queryId, int wireBytes) {
         switch (typesByQueryId.getOrDefault(queryId, RequestType.LOOKUP)) {
-            case LOOKUP, ATTEST, PROXY -> log.add(TrafficCounter.LOOKUP_BYTES, wireBytes);
-            case STORE -> log.add(TrafficCounter.STORE_BYTES, wireBytes);
-            case FLOOD -> log.add(TrafficCounter.FLOOD_BYTES, wireBytes);
-            case RECONCILE, FETCH -> log.add(TrafficCounter.RECONCILIATION_BYTES, wireBytes);
+            case LOOKUP, ATTEST, PROXY -> log.addAmount(TrafficCounter.LOOKUP_BYTES, wireBytes);
+            case STORE -> log.addAmount(TrafficCounter.STORE_BYTES, wireBytes);
+            case FLOOD -> log.addAmount(TrafficCounter.FLOOD_BYTES, wireBytes);
+            case RECONCILE, FETCH -> log.addAmount(TrafficCounter.RECONCILIATION_BYTES, wireBytes);
             default -> {}
         }
     }

@@ -109,7 +109,7 @@ public final class HostRun {
         if (faultsFile != null) {
             ExternalFaultsFile.read(faultsFile, plan, identity).forEach(plan::declareExternalEvent);
         }
-        return HistoryChecker.check(
+        return HistoryChecker.checkHistory(
                 plan,
                 RunTimeline.ofFixedSetup(plan).measuredStartMicros(),
                 importHistory(frames),
@@ -122,7 +122,7 @@ public final class HostRun {
         ScenarioDriver driver = new ScenarioDriver(host.getPlan(), host, customizer, progress);
         driver.setCheckpoint(current -> saveIncrements(current, host::getExecutor, log));
         HostHistory history = driver.run().history();
-        history.finish();
+        history.finishRecording();
         saveIncrements(history, routerIndex -> Runnable::run, log);
         log.appendFrames(List.of(new ByteWriter()
                 .writeU8(CPU_TIME_FRAME)

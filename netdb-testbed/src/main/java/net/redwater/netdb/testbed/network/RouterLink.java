@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One router's connection to the network. It outlives restarts and is used on that router's thread only. */
 public final class RouterLink {
-    /** The result of {@link #transmit} for a datagram that never arrives. */
+    /** The result of {@link #transmitDatagram} for a datagram that never arrives. */
     public static final long DROPPED = -1;
 
     private final LinkModel model;
@@ -29,9 +29,10 @@ public final class RouterLink {
     }
 
     /** Accounts for an outgoing datagram and returns the microseconds until it arrives, or {@link #DROPPED}. */
-    public long transmit(int destinationIndex, int payloadBytes, long nowMicros) {
-        long queueMicros =
-                uplinkQueue == null ? 0 : uplinkQueue.enqueue(payloadBytes + Endpoint.IPV4_HEADER_BYTES, nowMicros);
+    public long transmitDatagram(int destinationIndex, int payloadBytes, long nowMicros) {
+        long queueMicros = uplinkQueue == null
+                ? 0
+                : uplinkQueue.enqueueDatagram(payloadBytes + Endpoint.IPV4_HEADER_BYTES, nowMicros);
         if (queueMicros == DROPPED) {
             return DROPPED;
         }

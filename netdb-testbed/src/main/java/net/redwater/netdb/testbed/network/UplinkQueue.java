@@ -14,7 +14,7 @@ final class UplinkQueue {
     }
 
     /** Returns the microseconds until the last byte has left, or {@link RouterLink#DROPPED} if the queue is full. */
-    long enqueue(int byteCount, long nowMicros) {
+    long enqueueDatagram(int byteCount, long nowMicros) {
         backlogMicros = Math.max(0, backlogMicros - (double) (nowMicros - updatedAtMicros));
         updatedAtMicros = nowMicros;
         double delayMicros = backlogMicros + byteCount * microsPerByte;

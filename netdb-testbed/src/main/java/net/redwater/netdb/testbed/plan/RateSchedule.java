@@ -24,7 +24,7 @@ public final class RateSchedule {
      * Returns the time at which the integral of the rate from {@code fromMillis} reaches {@code amount}, or {@link
      * Interval#NEVER}.
      */
-    public double advance(double fromMillis, double amount) {
+    public double advanceTime(double fromMillis, double amount) {
         int searchResult = Arrays.binarySearch(breakpointsMillis, (long) Math.floor(fromMillis));
         double timeMillis = fromMillis;
         double remaining = amount;

@@ -21,7 +21,7 @@ public final class Findings {
     Findings() {}
 
     /** Adds {@code count} findings. {@code description} is evaluated only if the example is retained. */
-    public void add(FindingKind kind, long count, double timeSeconds, Supplier<String> description) {
+    public void addFindings(FindingKind kind, long count, double timeSeconds, Supplier<String> description) {
         counts.merge(kind, count, Long::sum);
         addExample(kind, timeSeconds, description);
     }

@@ -35,7 +35,7 @@ final class LatencyHistogram {
         return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
-    void add(long latencyMicros) {
+    void addLatency(long latencyMicros) {
         histogram.recordValue(latencyMicros);
         maxMicros = Math.max(maxMicros, latencyMicros);
     }

@@ -23,7 +23,7 @@ public final class OperationStatistics {
     }
 
     /** Adds {@code operation}. A refusal counts as at least 10 s, so that failing fast improves no percentile. */
-    public void add(Operation operation) {
+    public void addOperation(Operation operation) {
         Outcome outcome = operation.outcome();
         Status status = outcome.getStatus();
         countsByStatus.merge(status, 1L, Long::sum);
@@ -31,7 +31,7 @@ public final class OperationStatistics {
             unconfirmedCount++;
         }
         long minMicros = status == Status.BUSY || status == Status.UNAVAILABLE ? FAILURE_LATENCY_MICROS : 0;
-        latency.add(Math.max(minMicros, operation.endMicros() - operation.scheduledMicros()));
+        latency.addLatency(Math.max(minMicros, operation.endMicros() - operation.scheduledMicros()));
     }
 
     void addAll(OperationStatistics other) {

@@ -69,7 +69,7 @@ record RunSummary(
                 oneWayMicros +=
                         links.getOneWayDelayMicros(source, (source + random.nextInt(1, routerCount)) % routerCount);
             }
-            histogram.add(2 * oneWayMicros);
+            histogram.addLatency(2 * oneWayMicros);
         }
         return histogram;
     }

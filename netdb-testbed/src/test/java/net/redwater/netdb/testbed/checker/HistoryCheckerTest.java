@@ -43,7 +43,7 @@ class HistoryCheckerTest {
         PublishHistory publishes = PublishHistory.merge(
                 hosts.stream().map(HostHistory::getPublishes).toList());
         PartialReport merged = PartialReport.merge(hosts.stream()
-                .map(host -> HistoryChecker.check(run.plan(), run.measuredStartMicros(), host, publishes, 0))
+                .map(host -> HistoryChecker.checkHistory(run.plan(), run.measuredStartMicros(), host, publishes, 0))
                 .toList());
 
         JsonNode actual =
@@ -60,7 +60,7 @@ class HistoryCheckerTest {
     @Test
     void refusesThePlanOfAnotherSeed() {
         Plan otherPlan = Plan.create(SCENARIO.withSeed(2), StandardCryptoSuite::new, run.plan()::getEndpoint);
-        assertThatThrownBy(() -> HistoryChecker.check(
+        assertThatThrownBy(() -> HistoryChecker.checkHistory(
                         otherPlan,
                         run.measuredStartMicros(),
                         run.history(),

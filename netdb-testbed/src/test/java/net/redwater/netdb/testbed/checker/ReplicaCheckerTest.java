@@ -44,14 +44,14 @@ class ReplicaCheckerTest {
     @Test
     void rejectsTheLossOfAnAcknowledgedRecordInACrash() {
         run.addFault(FaultInterval.Kind.CRASHED, 11, 12, 0);
-        run.addAcknowledgement(10, 0, newVersion);
+        run.addAcknowledgment(10, 0, newVersion);
         run.addSnapshot(13, 0, oldVersion);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_4);
     }
 
     @Test
     void rejectsADeletionOnlyBeforeExpiry() {
-        run.addAcknowledgement(10, 0, newVersion);
+        run.addAcknowledgment(10, 0, newVersion);
         run.addSnapshot(20, 0, newVersion);
         run.addSnapshot(30, 0, 0);
         run.addSnapshot(671, 0, 0);
@@ -104,7 +104,7 @@ class ReplicaCheckerTest {
         run.addFault(FaultInterval.Kind.DISK_LOSS, 11, 12, 0);
         run.addFault(FaultInterval.Kind.HOSTILE, 0, 12, 1);
         for (int floodfillIndex : new int[] {0, 1}) {
-            run.addAcknowledgement(10, floodfillIndex, newVersion);
+            run.addAcknowledgment(10, floodfillIndex, newVersion);
             run.addSnapshot(30, floodfillIndex, 0);
         }
         assertThat(run.listFindings()).isEmpty();

@@ -48,7 +48,7 @@ final class SyntheticRun {
     };
 
     private final List<RouterTimeline> routers = new ArrayList<>();
-    private final List<Reachability.Partition> partitions = new ArrayList<>();
+    private final List<Topology.Partition> partitions = new ArrayList<>();
     private final long[] joinMicros = new long[READER + 1];
     private long nowMicros;
     private final HostHistory history = new HostHistory(() -> nowMicros);
@@ -57,7 +57,7 @@ final class SyntheticRun {
         for (int index = 0; index <= READER; index++) {
             routers.add(new RouterTimeline(
                     index, index, Period.at(index < PUBLISHER ? 0 : FaultInterval.NEVER), new ArrayList<>()));
-            history.createRecorder(index);
+            history.createRecorder(index, () -> nowMicros);
         }
     }
 
@@ -77,8 +77,7 @@ final class SyntheticRun {
     void addPartition(double fromSecond, double untilSecond, int... cutOffIndexes) {
         BitSet memberIndexes = new BitSet();
         IntStream.of(cutOffIndexes).forEach(memberIndexes::set);
-        partitions.add(
-                new Reachability.Partition(new Period(toMicros(fromSecond), toMicros(untilSecond)), memberIndexes));
+        partitions.add(new Topology.Partition(new Period(toMicros(fromSecond), toMicros(untilSecond)), memberIndexes));
         addFault(FaultInterval.Kind.CUT_OFF, fromSecond, untilSecond, cutOffIndexes);
     }
 
@@ -140,8 +139,8 @@ final class SyntheticRun {
         callback.accept(result);
     }
 
-    void addAcknowledgement(double second, int floodfillIndex, long version) {
-        getRecorderAt(second, floodfillIndex).recordAcknowledgement(getRoutingKey(floodfillIndex), version);
+    void addAcknowledgment(double second, int floodfillIndex, long version) {
+        getRecorderAt(second, floodfillIndex).recordAcknowledgment(getRoutingKey(floodfillIndex), version);
     }
 
     /** A {@code version} of 0 means that the floodfill holds nothing. */
@@ -176,8 +175,7 @@ final class SyntheticRun {
         return new HistoryChecker(
                         new GroundTruth(
                                 routers,
-                                new Reachability(
-                                        partitions, routerIndex -> joinMicros[routerIndex], routerIndex -> false),
+                                new Topology(partitions, routerIndex -> joinMicros[routerIndex], routerIndex -> false),
                                 new AdmissionDelay(0, 0),
                                 KEY_SPACE,
                                 host.getPublishes()),

@@ -30,7 +30,7 @@ class AnonymityMonitorTest {
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final AnonymityMonitor monitor = new AnonymityMonitor(() -> 0);
-    private final CryptoSuite crypto = monitor.observe(SyntheticRecords.CRYPTO);
+    private final CryptoSuite crypto = monitor.observeCrypto(SyntheticRecords.CRYPTO);
     private final RoutingKey routingKey = new RoutingKey(random.nextLong(), random.nextLong());
     private byte[] ephemeralKey;
 
@@ -104,7 +104,7 @@ class AnonymityMonitorTest {
     private void sendLookup(TunnelPool pool, long targetPosition) {
         Contact target = new Contact(createRouterKey(targetPosition), new byte[32], PEER);
         Request request = Request.createSingle(target, new LookupQuery(routingKey, VersionStamp.NONE).encode(), 1000);
-        monitor.observe(pool).getTunnels().get(0).send(request, response -> {});
+        monitor.observePool(pool).getTunnels().get(0).send(request, response -> {});
     }
 
     private byte[] createDatagram(DatagramType type, byte[] content) {

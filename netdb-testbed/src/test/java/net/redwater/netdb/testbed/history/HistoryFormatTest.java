@@ -129,7 +129,7 @@ class HistoryFormatTest {
         List<Map<Long, Long>> snapshots = new ArrayList<>();
         imported.getRecorders().get(0).getReplicaLog().replay(new ReplicaLog.Visitor() {
             @Override
-            public void handleAcknowledgement(long position, long version, long timeMicros) {}
+            public void handleAcknowledgment(long position, long version, long timeMicros) {}
 
             @Override
             public void handleSnapshot(Map<Long, Long> versionsByPosition, long timeMicros, long wallTimeMillis) {
@@ -140,6 +140,6 @@ class HistoryFormatTest {
     }
 
     private RouterRecorder createRecorder() {
-        return new HostHistory(() -> nowMicros).createRecorder(5);
+        return new HostHistory(() -> nowMicros).createRecorder(5, () -> nowMicros);
     }
 }

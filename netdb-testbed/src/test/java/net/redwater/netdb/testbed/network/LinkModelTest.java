@@ -32,7 +32,7 @@ class LinkModelTest {
         RouterLink link = new LinkModel(1, 0, 0, 2).createLink(0, false, 0);
 
         long droppedCount = IntStream.range(0, 100_000)
-                .filter(index -> link.transmit(1, 100, index) == RouterLink.DROPPED)
+                .filter(index -> link.transmitDatagram(1, 100, index) == RouterLink.DROPPED)
                 .count();
 
         assertThat(droppedCount).isBetween(1_800L, 2_200L);
@@ -41,7 +41,7 @@ class LinkModelTest {
     @Test
     void firewalledRouterAcceptsOnlyPeersContactedWithin60Seconds() {
         RouterLink link = idealModel.createLink(0, true, 0);
-        link.transmit(1, 100, 0);
+        link.transmitDatagram(1, 100, 0);
 
         assertThat(link.acceptsFrom(1, 60 * SECOND_MICROS)).isTrue();
         assertThat(link.acceptsFrom(1, 60 * SECOND_MICROS + 1)).isFalse();
@@ -52,10 +52,10 @@ class LinkModelTest {
     void uplinkQueuesOneSecondAndDropsTheRest() {
         RouterLink link = idealModel.createLink(0, false, 2_000);
 
-        assertThat(link.transmit(1, 972, 0)).isEqualTo(SECOND_MICROS / 2);
-        assertThat(link.transmit(1, 972, 0)).isEqualTo(SECOND_MICROS);
-        assertThat(link.transmit(1, 972, 0)).isEqualTo(RouterLink.DROPPED);
-        assertThat(link.transmit(1, 972, SECOND_MICROS / 2)).isEqualTo(SECOND_MICROS);
+        assertThat(link.transmitDatagram(1, 972, 0)).isEqualTo(SECOND_MICROS / 2);
+        assertThat(link.transmitDatagram(1, 972, 0)).isEqualTo(SECOND_MICROS);
+        assertThat(link.transmitDatagram(1, 972, 0)).isEqualTo(RouterLink.DROPPED);
+        assertThat(link.transmitDatagram(1, 972, SECOND_MICROS / 2)).isEqualTo(SECOND_MICROS);
     }
 
     @Test
@@ -65,11 +65,12 @@ class LinkModelTest {
         idealModel.addPartition(new Partition(members, 10, 20));
         RouterLink member = idealModel.createLink(0, false, 0);
 
-        assertThat(member.transmit(2, 1, 9)).isZero();
-        assertThat(member.transmit(2, 1, 10)).isEqualTo(RouterLink.DROPPED);
-        assertThat(idealModel.createLink(2, false, 0).transmit(0, 1, 10)).isEqualTo(RouterLink.DROPPED);
-        assertThat(member.transmit(1, 1, 10)).isZero();
-        assertThat(member.transmit(2, 1, 20)).isZero();
+        assertThat(member.transmitDatagram(2, 1, 9)).isZero();
+        assertThat(member.transmitDatagram(2, 1, 10)).isEqualTo(RouterLink.DROPPED);
+        assertThat(idealModel.createLink(2, false, 0).transmitDatagram(0, 1, 10))
+                .isEqualTo(RouterLink.DROPPED);
+        assertThat(member.transmitDatagram(1, 1, 10)).isZero();
+        assertThat(member.transmitDatagram(2, 1, 20)).isZero();
     }
 
     @Test

@@ -130,9 +130,9 @@ class PlanTest {
                 .getWorkload()
                 .getLookupRate();
 
-        assertThat(rate.advance(0, 1)).isCloseTo(400, within(0.01));
-        assertThat(rate.advance(10_000, 1)).isCloseTo(10_200, within(0.01));
-        assertThat(rate.advance(19_900, 1)).isCloseTo(20_200, within(0.01));
+        assertThat(rate.advanceTime(0, 1)).isCloseTo(400, within(0.01));
+        assertThat(rate.advanceTime(10_000, 1)).isCloseTo(10_200, within(0.01));
+        assertThat(rate.advanceTime(19_900, 1)).isCloseTo(20_200, within(0.01));
     }
 
     @Test
@@ -144,8 +144,8 @@ class PlanTest {
                 .getWorkload()
                 .getPublishRate();
 
-        assertThat(rate.advance(10_000, 1)).isCloseTo(22_000, within(0.01));
-        assertThat(rate.advance(90_000, 1)).isEqualTo((double) Interval.NEVER);
+        assertThat(rate.advanceTime(10_000, 1)).isCloseTo(22_000, within(0.01));
+        assertThat(rate.advanceTime(90_000, 1)).isEqualTo((double) Interval.NEVER);
     }
 
     @Test

@@ -109,7 +109,7 @@ class ReportTest {
     @Test
     void writesWellFormedFilesForARunWithoutOperationsAndEscapesText() throws Exception {
         PartialReport part = createPart(0, 3);
-        part.findings().add(FindingKind.ANONYMITY, 2, 1, () -> EVENT_TEXT);
+        part.findings().addFindings(FindingKind.ANONYMITY, 2, 1, () -> EVENT_TEXT);
         Report report = new Report(RUN, part);
         report.writeTo(directory);
 
@@ -150,14 +150,14 @@ class ReportTest {
                         Outcome.FOUND);
             }
             Operation publish = createOperation(random.nextLong(500_000, 4_000_000), Outcome.SAVED);
-            part.publishes().add(publish);
-            interval.getPublishes().add(publish);
+            part.publishes().addOperation(publish);
+            interval.getPublishes().addOperation(publish);
             interval.addStoresOfPublish(2);
-            part.targets().get(0).lookups().add(createOperation(random.nextLong(1_500_000), Outcome.FOUND));
+            part.targets().get(0).lookups().addOperation(createOperation(random.nextLong(1_500_000), Outcome.FOUND));
             Stream.of(TrafficCounter.values())
                     .forEach(counter -> interval.addTraffic(counter, random.nextInt(300_000)));
             String description = "violation " + random.nextLong();
-            part.findings().add(FindingKind.PROMISE_1, 1, second + random.nextDouble(), () -> description);
+            part.findings().addFindings(FindingKind.PROMISE_1, 1, second + random.nextDouble(), () -> description);
             part.incrementCount(CheckCount.PROMISE_1_LOOKUPS);
         }
     }
@@ -165,8 +165,8 @@ class ReportTest {
     private static void addLookup(
             PartialReport part, OperationStatistics totals, int second, long latencyMicros, Outcome outcome) {
         Operation lookup = createOperation(latencyMicros, outcome);
-        totals.add(lookup);
-        part.timeline().getInterval(second).getLookups().add(lookup);
+        totals.addOperation(lookup);
+        part.timeline().getInterval(second).getLookups().addOperation(lookup);
     }
 
     private static Operation createOperation(long latencyMicros, Outcome outcome) {

@@ -17,7 +17,7 @@ class PowerLossTest {
 
     @Test
     void recordSurvivesPowerLossOfAllReplicasRightAfterItIsSaved() {
-        // With these links, an acknowledgement sent before the 5 ms fsync would reach the publisher before it too.
+        // With these links, an acknowledgment sent before the 5 ms fsync would reach the publisher before it too.
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .floodfillCount(FLOODFILL_COUNT)
                 .linkRttMillis(0.1, 0.1)
