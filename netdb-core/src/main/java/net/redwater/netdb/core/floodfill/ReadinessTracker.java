@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.ReplicaRange;
@@ -132,7 +133,7 @@ final class ReadinessTracker {
         range = placement.getRange(table);
         if (!range.covers(previousRange)) {
             formerRanges.add(new FormerRange(
-                    previousRange, environment.clock().getMonotonicMillis() + MembershipView.MAX_VIEW_LAG_MILLIS));
+                    previousRange, environment.clock().getMonotonicMillis() + SlotSchedule.MAX_VIEW_LAG_MILLIS));
         }
         // A range that was read ahead of its activation lacks the stores of publishers that learned of it later.
         interrupted |= !previousRange.covers(range) && !acquiredRanges.stream().allMatch(previousRange::covers);

@@ -8,6 +8,23 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.admission.Enrollment;
+import net.redwater.netdb.core.membership.maintenance.RosterMaintainer;
+import net.redwater.netdb.core.membership.poll.RosterPoll;
+import net.redwater.netdb.core.membership.poll.RosterRefresher;
+import net.redwater.netdb.core.membership.poll.RosterServer;
+import net.redwater.netdb.core.membership.probe.ConnectivityMonitor;
+import net.redwater.netdb.core.membership.probe.ProbeReply;
+import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.TableTimeline;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -75,19 +92,19 @@ public final class Membership implements MembershipView, RequestHandler {
             getOrCreateMaintainer().load();
         }
         refresher.refreshNow();
-        reconcile();
+        reconcileState();
     }
 
     /** Volunteers as a floodfill at {@code endpoint}. A later call with another endpoint keeps the age. */
     public void optIn(Endpoint endpoint) {
         enrollment.optIn(endpoint);
-        reconcile();
+        reconcileState();
     }
 
     /** Stops volunteering. The other floodfills remove this one as if it were silent. */
     public void optOut() {
         enrollment.optOut();
-        reconcile();
+        reconcileState();
     }
 
     /** Hints that this router may be cut off. It causes direct traffic, so no lookup's outcome may trigger it (R12). */
@@ -104,7 +121,7 @@ public final class Membership implements MembershipView, RequestHandler {
         if (started) {
             throw new IllegalStateException("importTable must be called before start");
         }
-        local.initialize(
+        local.initializeRoster(
                 context.cache().getTrustedRoster(context.getCrypto(), table.getFloodfills()),
                 complete ? LocalRoster.Origin.IMPORT : LocalRoster.Origin.PARTIAL_IMPORT);
     }
@@ -114,10 +131,10 @@ public final class Membership implements MembershipView, RequestHandler {
      * it must be called on all floodfills at once, or their polls undo it.
      */
     public void importFloodfills(List<Floodfill> floodfills, long effectiveAtMillis) {
-        local.apply(RosterDelta.of(floodfills.stream()
+        local.applyDelta(RosterDelta.of(floodfills.stream()
                 .map(floodfill -> RosterDelta.Change.createListing(new Member(floodfill, effectiveAtMillis)))
                 .toList()));
-        reconcile();
+        reconcileState();
     }
 
     public MembershipStatus getStatus() {
@@ -210,11 +227,11 @@ public final class Membership implements MembershipView, RequestHandler {
             notifyListeners();
             RosterDelta adopted =
                     maintainer != null && enrollment.isOptedIn() ? maintainer.filterPollResult(delta) : delta;
-            local.confirm(adopted, result.startMonotonicMillis());
+            local.applyPollResult(adopted, result.startMonotonicMillis());
             latestPollFailed = false;
             expiryTimer.cancel();
             expiryTimer = context.schedule(local.getFreshnessLeftMillis(), this::notifyListeners);
-            reconcile();
+            reconcileState();
         } else {
             latestPollFailed = true;
             notifyListeners();
@@ -234,11 +251,11 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     /** Updates everything that depends on the roster or on the choice to opt in. */
-    private void reconcile() {
+    private void reconcileState() {
         if (!started) {
             return;
         }
-        enrollment.reconcile();
+        enrollment.reconcileEntry();
         if (enrollment.getEntry() != null) {
             RosterMaintainer currentMaintainer = getOrCreateMaintainer();
             currentMaintainer.setRunning(enrollment.isOptedIn());

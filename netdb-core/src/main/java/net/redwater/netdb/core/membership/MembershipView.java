@@ -6,8 +6,6 @@ import net.redwater.netdb.core.wire.Endpoint;
 
 /** What the directory needs to know about membership. Every method takes constant time. */
 public interface MembershipView {
-    /** The longest time for which a ready router's table lacks a change that another's has (R8). */
-    long MAX_VIEW_LAG_MILLIS = 60_000;
 
     /** Returns the floodfills that are established now. */
     FloodfillTable getTable();

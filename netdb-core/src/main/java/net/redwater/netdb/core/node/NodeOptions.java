@@ -1,6 +1,6 @@
 package net.redwater.netdb.core.node;
 
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import org.junit.jupiter.api.Test;

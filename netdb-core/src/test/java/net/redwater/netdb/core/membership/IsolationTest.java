@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +67,7 @@ class IsolationTest {
         cluster.partition(List.of(cluster.getRouter(20)));
         cluster.getRouters(3, 5).forEach(MembershipRouter::crash);
 
-        cluster.advanceTime(MembershipView.MAX_VIEW_LAG_MILLIS);
+        cluster.advanceTime(SlotSchedule.MAX_VIEW_LAG_MILLIS);
 
         assertThat(membership.isIsolated()).isTrue();
         assertThat(membership.isReady()).isFalse();

@@ -4,6 +4,7 @@ import static net.redwater.netdb.core.membership.MembershipCluster.ESTABLISHMENT
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import org.junit.jupiter.api.Test;
@@ -121,9 +122,9 @@ class JoinTest {
 
         cluster.waitForAgreement(8, 2000);
         cluster.assertThroughout(
-                MembershipView.MAX_VIEW_LAG_MILLIS,
+                SlotSchedule.MAX_VIEW_LAG_MILLIS,
                 router -> assertThat(router.findEntry(floodfill)).isNull());
-        cluster.waitForAgreement(9, MembershipCluster.RETURN_MILLIS - MembershipView.MAX_VIEW_LAG_MILLIS);
+        cluster.waitForAgreement(9, MembershipCluster.RETURN_MILLIS - SlotSchedule.MAX_VIEW_LAG_MILLIS);
         assertThat(observer.findEntry(floodfill)).isEqualTo(expected);
     }
 

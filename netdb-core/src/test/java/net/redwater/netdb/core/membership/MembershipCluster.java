@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;

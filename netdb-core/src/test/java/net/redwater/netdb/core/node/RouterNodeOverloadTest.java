@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.ExchangeNetwork;
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.Identity;

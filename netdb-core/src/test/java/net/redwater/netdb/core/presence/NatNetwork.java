@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.ExchangeNetwork;
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;

@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.RequestHandler;
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RouterIdentity;

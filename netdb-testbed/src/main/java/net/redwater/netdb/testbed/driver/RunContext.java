@@ -1,7 +1,7 @@
 package net.redwater.netdb.testbed.driver;
 
 import java.util.concurrent.atomic.LongAdder;
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.network.LinkModel;
 import net.redwater.netdb.testbed.network.Partition;

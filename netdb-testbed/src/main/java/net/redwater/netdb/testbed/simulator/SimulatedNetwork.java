@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.membership.MembershipCache;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;

@@ -1,0 +1,104 @@
+package net.redwater.netdb.core.membership.admission;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.roster.Announcement;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns announcements into candidates. Until its probe is answered, an announcement holds one of a few probe slots and
+ * nothing else: it is neither stored nor gossiped, and has no effect on the owner of the address that it claims (R14).
+ */
+public final class AdmissionControl {
+    private static final int MAX_PROBE_COUNT = 128;
+    private static final int MAX_DIRECT_PROBE_COUNT = 64;
+    private static final int MAX_PROBE_COUNT_PER_SOURCE = 2;
+
+    private final MembershipContext context;
+    private final AdmissionPolicy policy;
+    private final CandidateRegistry candidates;
+    private final Prober prober;
+    private final Set<Long> probedMemberIds = new HashSet<>();
+
+    /** The source of each direct announcement that is being probed. A flood of them leaves slots for gossip. */
+    private final List<Endpoint> directSources = new ArrayList<>();
+
+    public AdmissionControl(
+            MembershipContext context, AdmissionPolicy policy, CandidateRegistry candidates, Prober prober) {
+        this.context = context;
+        this.policy = policy;
+        this.candidates = candidates;
+        this.prober = prober;
+    }
+
+    public boolean isKnown(long memberId) {
+        return probedMemberIds.contains(memberId) || candidates.findRecentAnnouncement(memberId) != null;
+    }
+
+    /** {@code source} is the sender of an unsolicited announcement, or null for one that was fetched from a floodfill. */
+    public AdmissionVerdict handleAnnouncement(Announcement announcement, @Nullable Endpoint source) {
+        if (probedMemberIds.contains(announcement.memberId())) {
+            return AdmissionVerdict.PROBING;
+        }
+        AdmissionVerdict verdict = evaluateAnnouncement(announcement, source);
+        if (verdict == AdmissionVerdict.PROBING) {
+            probeAnnouncer(announcement, source);
+        } else if (verdict != AdmissionVerdict.ADMITTED) {
+            context.incrementCounter(
+                    "membership_refused_announcements", "Announcements that were invalid or over a limit.");
+        }
+        return verdict;
+    }
+
+    private AdmissionVerdict evaluateAnnouncement(Announcement announcement, @Nullable Endpoint source) {
+        AdmissionVerdict verdict = policy.evaluateMember(announcement.member());
+        if (verdict != AdmissionVerdict.PROBING) {
+            return verdict;
+        }
+        if (!hasProbeSlot(source) || !candidates.hasCapacityFor(announcement.member())) {
+            return AdmissionVerdict.BUSY;
+        }
+        return announcement.isAuthentic(
+                        context.getCrypto(), context.getParameters().networkId())
+                ? AdmissionVerdict.PROBING
+                : AdmissionVerdict.INVALID;
+    }
+
+    private boolean hasProbeSlot(@Nullable Endpoint source) {
+        if (probedMemberIds.size() >= MAX_PROBE_COUNT) {
+            return false;
+        }
+        return source == null
+                || (directSources.size() < MAX_DIRECT_PROBE_COUNT
+                        && directSources.stream()
+                                        .filter(other -> isSameSource(source, other))
+                                        .count()
+                                < MAX_PROBE_COUNT_PER_SOURCE);
+    }
+
+    private boolean isSameSource(Endpoint first, Endpoint second) {
+        return context.getParameters().addressPrefixRules()
+                ? first.getAddressPrefix() == second.getAddressPrefix()
+                : first.equals(second);
+    }
+
+    private void probeAnnouncer(Announcement announcement, @Nullable Endpoint source) {
+        probedMemberIds.add(announcement.memberId());
+        if (source != null) {
+            directSources.add(source);
+        }
+        prober.probeEach(List.of(announcement.member()), Member::getContact, (member, reply) -> {
+            probedMemberIds.remove(announcement.memberId());
+            directSources.remove(source);
+            if (reply != null && reply.memberId() == announcement.memberId() && candidates.hasCapacityFor(member)) {
+                candidates.addCandidate(announcement);
+            }
+        });
+    }
+}

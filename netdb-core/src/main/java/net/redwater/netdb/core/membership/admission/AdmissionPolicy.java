@@ -1,0 +1,82 @@
+package net.redwater.netdb.core.membership.admission;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the times in an announced entry. Age decides seniority, so it is accepted only from first-hand knowledge. */
+public final class AdmissionPolicy {
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final CandidateRegistry candidates;
+    private final FormerMembers formerMembers;
+    private final Roster founders;
+
+    public AdmissionPolicy(
+            MembershipContext context, LocalRoster local, CandidateRegistry candidates, FormerMembers formerMembers) {
+        this.context = context;
+        this.local = local;
+        this.candidates = candidates;
+        this.formerMembers = formerMembers;
+        founders = context.getFounders();
+    }
+
+    /** Returns the final verdict on {@code member}, or {@code PROBING} if it depends on a signature and a probe. */
+    AdmissionVerdict evaluateMember(Member member) {
+        Member listed = local.getRoster().findMember(member.getPosition());
+        Member candidate = candidates.findMember(member.getPosition());
+        if (member.equals(candidate) || (candidate == null && member.equals(listed))) {
+            return AdmissionVerdict.ADMITTED;
+        }
+        if (hasOtherKey(listed, member) || hasOtherKey(candidate, member)) {
+            return AdmissionVerdict.INVALID;
+        }
+        if (member.hasSameTimes(listed)) {
+            return AdmissionVerdict.PROBING;
+        }
+        OptionalLong probationEnd = findProbationEnd(member, listed, candidate);
+        if (probationEnd.isEmpty()) {
+            return AdmissionVerdict.UNKNOWN_AGE;
+        }
+        return isActivationValid(member.activationMillis(), probationEnd.getAsLong())
+                ? AdmissionVerdict.PROBING
+                : AdmissionVerdict.INVALID;
+    }
+
+    /** Returns the earliest activation that the claimed opt-in time allows, or nothing if that time is not credible. */
+    private OptionalLong findProbationEnd(Member member, @Nullable Member listed, @Nullable Member candidate) {
+        long endMillis = member.getOptInMillis() + context.getParameters().probationMillis();
+        long position = member.getPosition();
+        for (Member known :
+                Arrays.asList(founders.findMember(position), listed, formerMembers.findMember(position), candidate)) {
+            if (known != null && !hasOtherKey(known, member) && known.getOptInMillis() == member.getOptInMillis()) {
+                return OptionalLong.of(Math.min(endMillis, known.activationMillis()));
+            }
+        }
+        boolean aboutNow = Math.abs(context.getWallMillis() - member.getOptInMillis()) <= getToleranceMillis();
+        return aboutNow ? OptionalLong.of(endMillis) : OptionalLong.empty();
+    }
+
+    private boolean isActivationValid(long activationMillis, long probationEndMillis) {
+        long wallMillis = context.getWallMillis();
+        long latestMillis = Math.max(
+                SlotSchedule.roundUpToSlot(probationEndMillis),
+                SlotSchedule.getEarliestActivationMillis(wallMillis + getToleranceMillis()));
+        return activationMillis == SlotSchedule.roundDownToSlot(activationMillis)
+                && activationMillis >= Math.max(probationEndMillis, wallMillis)
+                && activationMillis <= latestMillis;
+    }
+
+    private long getToleranceMillis() {
+        return context.getParameters().maxClockSkewMillis() + 4 * SlotSchedule.GOSSIP_MILLIS;
+    }
+
+    private static boolean hasOtherKey(@Nullable Member known, Member member) {
+        return known != null && !known.getKey().equals(member.getKey());
+    }
+}

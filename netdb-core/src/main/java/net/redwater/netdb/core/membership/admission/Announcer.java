@@ -1,0 +1,83 @@
+package net.redwater.netdb.core.membership.admission;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.roster.Announcement;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.PeerSample;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.runtime.Cancellable;
+
+/** Sends one announcement to random floodfills until most of a sample have admitted it, and checks that now and then. */
+final class Announcer {
+    private static final int PEER_COUNT = 8;
+    private static final int TIMEOUT_MILLIS = 2000;
+    private static final long MIN_RETRY_MILLIS = 2000;
+    private static final long MAX_RETRY_MILLIS = 16_000;
+    private static final long RECHECK_MILLIS = Duration.ofMinutes(10).toMillis();
+
+    /** Giving up an age cannot be undone, so one unlucky sample must not cause it. */
+    private static final int MAX_AGE_REFUSAL_COUNT = 4;
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final byte[] payload;
+    private final Runnable ageRefusalListener;
+    private Cancellable pendingWork = Cancellable.NONE;
+    private long retryMillis = MIN_RETRY_MILLIS;
+    private int ageRefusalCount;
+    private boolean admitted;
+
+    /** {@code ageRefusalListener} runs, and announcing ends, when the floodfills keep refusing the opt-in time. */
+    Announcer(MembershipContext context, LocalRoster local, Member member, Runnable ageRefusalListener) {
+        this.context = context;
+        this.local = local;
+        this.ageRefusalListener = ageRefusalListener;
+        Announcement announcement =
+                Announcement.sign(context.getCrypto(), context.getParameters().networkId(), context.identity(), member);
+        payload = MembershipMessage.ANNOUNCE
+                .createWriter()
+                .writeBytes(announcement.encoding())
+                .toByteArray();
+    }
+
+    /** Returns whether most of the latest sample had admitted the announcement. */
+    boolean isAdmitted() {
+        return admitted;
+    }
+
+    void sendAnnouncement() {
+        List<Contact> peers =
+                PeerSample.draw(context, local.getTable(), PEER_COUNT).peers();
+        pendingWork = peers.isEmpty()
+                ? context.schedule(MAX_RETRY_MILLIS, this::sendAnnouncement)
+                : context.sendToAll(peers, payload, peers.size(), TIMEOUT_MILLIS, this::handleResponse);
+    }
+
+    void cancel() {
+        pendingWork.cancel();
+    }
+
+    private void handleResponse(Response response) {
+        admitted = hasMajority(response, AdmissionVerdict.ADMITTED);
+        ageRefusalCount = hasMajority(response, AdmissionVerdict.UNKNOWN_AGE) ? ageRefusalCount + 1 : 0;
+        if (ageRefusalCount == MAX_AGE_REFUSAL_COUNT) {
+            ageRefusalListener.run();
+            return;
+        }
+        pendingWork = context.schedule(admitted ? RECHECK_MILLIS : retryMillis, this::sendAnnouncement);
+        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+    }
+
+    private boolean hasMajority(Response response, AdmissionVerdict verdict) {
+        long verdictCount = response.replies().stream()
+                .filter(reply -> Arrays.equals(reply.payload(), verdict.encode()))
+                .count();
+        return 2 * verdictCount > response.replies().size();
+    }
+}

@@ -1,0 +1,161 @@
+package net.redwater.netdb.core.membership.admission;
+
+import java.util.Objects;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** This router's own entry: what it claims, and how that follows from the operator's choice and the majority's roster. */
+public final class Enrollment {
+    private record StoredEntry(boolean optedOut, Member member) {
+        static StoredEntry decode(byte[] bytes) {
+            ByteReader reader = new ByteReader(bytes);
+            return new StoredEntry(reader.readBoolean(), Member.read(reader));
+        }
+
+        byte[] encode() {
+            return member.write(new ByteWriter().writeBoolean(optedOut)).toByteArray();
+        }
+    }
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final MembershipStore store;
+    private @Nullable Endpoint requestedEndpoint;
+    private @Nullable Member entry;
+    private @Nullable Announcer announcer;
+    private long entryId;
+    private boolean optedOut;
+
+    public Enrollment(MembershipContext context, LocalRoster local, MembershipStore store) {
+        this.context = context;
+        this.local = local;
+        this.store = store;
+    }
+
+    public void load() {
+        for (StoredEntry stored : store.load(MembershipStore.RowKind.OWN_ENTRY, StoredEntry::decode)) {
+            entry = stored.member();
+            entryId = entry.computeId(context.getCrypto());
+            optedOut |= stored.optedOut() && requestedEndpoint == null;
+        }
+    }
+
+    public void optIn(Endpoint endpoint) {
+        requestedEndpoint = endpoint;
+        setOptedOut(false);
+    }
+
+    /** The entry is kept, so a router that opts in again soon keeps its age. */
+    public void optOut() {
+        requestedEndpoint = null;
+        setOptedOut(true);
+    }
+
+    public boolean isOptedOut() {
+        return optedOut;
+    }
+
+    public boolean isOptedIn() {
+        return !optedOut && (entry != null || requestedEndpoint != null);
+    }
+
+    /** Returns the latest entry that this router has claimed, even if it has opted out since. */
+    public @Nullable Member getEntry() {
+        return entry;
+    }
+
+    /** Returns the ID that this router confirms in probes. */
+    public long getClaimedId() {
+        return optedOut ? 0 : entryId;
+    }
+
+    /** Brings the entry in line with the roster, and announces it if the roster lacks it. */
+    public void reconcileEntry() {
+        Member listed = local.getRoster().findMember(context.identity().key());
+        if (entry == null && listed != null) {
+            setEntry(listed);
+        }
+        if (!isOptedIn()) {
+            stopAnnouncing();
+        } else if (local.isFresh()) {
+            Member desired = listed == null ? scheduleActivation(entry == null ? createEntry() : entry) : listed;
+            if (requestedEndpoint != null) {
+                desired = desired.withContact(Contact.of(context.identity(), requestedEndpoint));
+            }
+            setEntry(desired);
+            if (desired.equals(listed)) {
+                stopAnnouncing();
+            } else if (announcer == null) {
+                announcer = new Announcer(context, local, desired, this::restartProbation);
+                announcer.sendAnnouncement();
+            }
+        }
+    }
+
+    /** Postpones the activation if it has passed, or if too little time is left for everyone to learn of it (R8). */
+    private Member scheduleActivation(Member member) {
+        long nowMillis = context.getSlotClockMillis();
+        long noticeMillis = announcer != null && announcer.isAdmitted() ? 0 : SlotSchedule.LISTING_LEAD_MILLIS;
+        return member.activationMillis() > nowMillis + noticeMillis
+                ? member
+                : new Member(member.floodfill(), SlotSchedule.getEarliestActivationMillis(nowMillis));
+    }
+
+    private Member createEntry() {
+        Contact contact = entry == null
+                ? Contact.of(context.identity(), Objects.requireNonNull(requestedEndpoint))
+                : entry.getContact();
+        long wallMillis = context.getWallMillis();
+        long probationEndMillis =
+                SlotSchedule.roundUpToSlot(wallMillis + context.getParameters().probationMillis());
+        return new Member(
+                new Floodfill(contact, wallMillis),
+                Math.max(probationEndMillis, SlotSchedule.getEarliestActivationMillis(context.getSlotClockMillis())));
+    }
+
+    private void restartProbation() {
+        stopAnnouncing();
+        if (local.isFresh() && local.getRoster().findMember(context.identity().key()) == null) {
+            setEntry(createEntry());
+            reconcileEntry();
+        }
+    }
+
+    private void setEntry(Member member) {
+        if (!member.equals(entry)) {
+            stopAnnouncing();
+            entry = member;
+            entryId = member.computeId(context.getCrypto());
+            saveEntry();
+        }
+    }
+
+    private void setOptedOut(boolean nowOptedOut) {
+        if (optedOut != nowOptedOut) {
+            optedOut = nowOptedOut;
+            saveEntry();
+        }
+    }
+
+    private void saveEntry() {
+        if (entry != null) {
+            store.put(MembershipStore.RowKind.OWN_ENTRY, 0, new StoredEntry(optedOut, entry).encode());
+        }
+    }
+
+    private void stopAnnouncing() {
+        if (announcer != null) {
+            announcer.cancel();
+            announcer = null;
+        }
+    }
+}

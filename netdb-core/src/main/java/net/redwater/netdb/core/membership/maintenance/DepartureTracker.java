@@ -1,0 +1,184 @@
+package net.redwater.netdb.core.membership.maintenance;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import net.redwater.netdb.core.membership.probe.ProbeReply;
+import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.routing.Contact;
+import org.jspecify.annotations.Nullable;
+
+/** Probes the members that were found or reported silent, until they reply or are due for removal. */
+final class DepartureTracker {
+    private static final long REMOVAL_DELAY_MILLIS = 60_000;
+
+    /** A report can bring a removal forward, so that floodfills agree on its slot, but never below this much silence. */
+    private static final long MIN_SILENCE_MILLIS = 30_000;
+
+    private static final int MIN_FAILURE_COUNT = 3;
+    private static final long PROBE_INTERVAL_MILLIS = 25_000;
+    private static final long FINAL_PROBE_INTERVAL_MILLIS = 8000;
+    private static final long MAX_EVIDENCE_AGE_MILLIS = 12_000;
+    private static final int MAX_PROBES_PER_TICK = 64;
+
+    /** Many reports at once spread and are verified more slowly, so this many silent members add a slot to the delay. */
+    private static final int SILENT_COUNT_PER_EXTRA_SLOT = 100;
+
+    /** For this long after a reply, reports about a member are taken as outdated or false. */
+    private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
+
+    /** Times are monotonic, except {@code removalSlotMillis}. */
+    private static final class Suspect {
+        final Member member;
+        long removalSlotMillis;
+        long probeMillis;
+        long firstFailureMillis;
+        long lastFailureMillis;
+        int failureCount;
+        boolean cleared;
+
+        Suspect(Member member, long removalSlotMillis, long probeMillis) {
+            this.member = member;
+            this.removalSlotMillis = removalSlotMillis;
+            this.probeMillis = probeMillis;
+        }
+
+        boolean isSilent() {
+            return failureCount > 0 && !cleared;
+        }
+    }
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final Prober prober;
+
+    /** Holds members of the roster only, which bounds it. */
+    private final Map<Long, Suspect> suspects = new LinkedHashMap<>();
+
+    DepartureTracker(MembershipContext context, LocalRoster local, Prober prober) {
+        this.context = context;
+        this.local = local;
+        this.prober = prober;
+    }
+
+    void handleHeartbeat(Contact peer, @Nullable ProbeReply reply) {
+        Suspect suspect = suspects.get(peer.getPosition());
+        if (!isServing(reply) && (suspect == null || suspect.cleared)) {
+            // The earliest proposal wins, so a slot clock that may be behind must not shorten the others' time to
+            // probe.
+            addSuspect(
+                    peer.getPosition(),
+                    getRemovalSlotMillis(context.clockOffsets().getUncertaintyMillis()));
+        } else if (isServing(reply) && suspect != null) {
+            recordProbe(suspect, reply);
+        }
+    }
+
+    void handleReport(Gossip.DepartureReport report) {
+        Suspect suspect = suspects.get(report.position());
+        if (suspect == null) {
+            addSuspect(report.position(), Math.min(report.removalMillis(), getRemovalSlotMillis(Long.MAX_VALUE)));
+        } else {
+            suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
+        }
+    }
+
+    /** Forgets the suspects whose entries the roster no longer has. */
+    void handleRosterChange() {
+        Roster roster = local.getRoster();
+        suspects.values().removeIf(suspect -> !suspect.member.equals(roster.findMember(suspect.member.getPosition())));
+    }
+
+    /** Sends the probes that are due. The frequent final probes are sent only if {@code removalAllowed}. */
+    void probeSuspects(boolean removalAllowed) {
+        long nowMillis = context.getMonotonicMillis();
+        long nextSlotMillis = context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
+        suspects.values()
+                .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
+        List<Suspect> dueSuspects = new ArrayList<>();
+        for (Suspect suspect : suspects.values()) {
+            boolean removalNear = removalAllowed && suspect.removalSlotMillis <= nextSlotMillis;
+            long intervalMillis = removalNear ? FINAL_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
+            if (!suspect.cleared
+                    && nowMillis - suspect.probeMillis >= intervalMillis
+                    && dueSuspects.size() < MAX_PROBES_PER_TICK) {
+                suspect.probeMillis = nowMillis;
+                dueSuspects.add(suspect);
+            }
+        }
+        prober.probeEach(dueSuspects, suspect -> suspect.member.getContact(), this::recordProbe);
+    }
+
+    /** Returns a report for each member that has failed this floodfill's own probes. */
+    List<Gossip.DepartureReport> getReports() {
+        return suspects.values().stream()
+                .filter(Suspect::isSilent)
+                .map(suspect -> new Gossip.DepartureReport(suspect.member.getPosition(), suspect.removalSlotMillis))
+                .toList();
+    }
+
+    /**
+     * Returns the members to remove in the slot at {@code slotMillis}. Silence before {@code connectedSinceMillis} does
+     * not count, because it may have been this floodfill's fault.
+     */
+    List<Member> getDueMembers(long slotMillis, long connectedSinceMillis) {
+        long nowMillis = context.getMonotonicMillis();
+        long silentCount = suspects.values().stream().filter(Suspect::isSilent).count();
+        long extraMillis = silentCount / SILENT_COUNT_PER_EXTRA_SLOT * SlotSchedule.SLOT_MILLIS;
+        return findMembers(suspect -> suspect.removalSlotMillis + extraMillis <= slotMillis
+                && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
+                && nowMillis - suspect.lastFailureMillis <= MAX_EVIDENCE_AGE_MILLIS);
+    }
+
+    /** Returns the members that have failed several probes in a row. */
+    List<Member> getSilentMembers() {
+        return findMembers(suspect -> true);
+    }
+
+    private List<Member> findMembers(Predicate<Suspect> condition) {
+        return suspects.values().stream()
+                .filter(suspect -> suspect.isSilent() && suspect.failureCount >= MIN_FAILURE_COUNT)
+                .filter(condition)
+                .map(suspect -> suspect.member)
+                .toList();
+    }
+
+    /** Returns the removal time of a member that falls silent now. {@code marginMillis} is capped at the clock skew. */
+    private long getRemovalSlotMillis(long marginMillis) {
+        long delayMillis = REMOVAL_DELAY_MILLIS
+                + Math.min(marginMillis, context.getParameters().maxClockSkewMillis());
+        return SlotSchedule.roundUpToSlot(context.getSlotClockMillis() + delayMillis);
+    }
+
+    private void addSuspect(long position, long removalSlotMillis) {
+        Member member = local.getRoster().findMember(position);
+        if (member != null && position != context.getOwnPosition()) {
+            long probeMillis = context.getMonotonicMillis() - PROBE_INTERVAL_MILLIS;
+            suspects.put(position, new Suspect(member, removalSlotMillis, probeMillis));
+        }
+    }
+
+    private void recordProbe(Suspect suspect, @Nullable ProbeReply reply) {
+        long nowMillis = context.getMonotonicMillis();
+        if (isServing(reply)) {
+            suspect.cleared = true;
+            suspect.probeMillis = nowMillis;
+            return;
+        }
+        if (suspect.failureCount++ == 0) {
+            suspect.firstFailureMillis = nowMillis;
+        }
+        suspect.lastFailureMillis = nowMillis;
+    }
+
+    private static boolean isServing(@Nullable ProbeReply reply) {
+        return reply != null && !reply.optedOut();
+    }
+}

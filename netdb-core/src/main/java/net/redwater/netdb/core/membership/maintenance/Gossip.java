@@ -1,0 +1,57 @@
+package net.redwater.netdb.core.membership.maintenance;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/**
+ * What a floodfill has recently verified. To the receiver it is only a list of things to check (R14).
+ *
+ * @param memberIds the entries whose announcements the floodfill has admitted
+ */
+public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
+    /** This many IDs and reports together just fit in an attachment. */
+    static final int MAX_ITEM_COUNT = 255;
+
+    static final Gossip EMPTY = new Gossip(List.of(), List.of());
+
+    /** The member at {@code position} is silent, and should be removed at the wall time {@code removalMillis}. */
+    public record DepartureReport(long position, long removalMillis) {}
+
+    public static Gossip decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        List<Long> memberIds = new ArrayList<>();
+        for (int count = reader.readBoundedU8("member ID count", MAX_ITEM_COUNT); count > 0; count--) {
+            memberIds.add(reader.readLong());
+        }
+        List<DepartureReport> departures = new ArrayList<>();
+        for (int count = reader.readBoundedU8("departure count", MAX_ITEM_COUNT); count > 0; count--) {
+            departures.add(new DepartureReport(reader.readLong(), Member.readTime(reader)));
+        }
+        reader.requireEnd();
+        return new Gossip(memberIds, departures);
+    }
+
+    /** Both lists must have at most {@link #MAX_ITEM_COUNT} items. */
+    public byte[] encode() {
+        ByteWriter writer = new ByteWriter().writeU8(memberIds.size());
+        memberIds.forEach(writer::writeLong);
+        writer.writeU8(departures.size());
+        departures.forEach(report -> writer.writeLong(report.position()).writeLong(report.removalMillis()));
+        return writer.toByteArray();
+    }
+
+    /** Returns a sum that does not depend on the order of the items, so peers that know the same skip the exchange. */
+    long computeChecksum() {
+        long checksum = 0;
+        for (long memberId : memberIds) {
+            checksum += memberId;
+        }
+        for (DepartureReport report : departures) {
+            checksum += report.position() + report.removalMillis();
+        }
+        return checksum;
+    }
+}

@@ -1,0 +1,232 @@
+package net.redwater.netdb.core.membership.poll;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.PeerSample;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to learn how the majority of some peers' rosters differs from the local one. */
+public final class RosterPoll {
+    /** A change of more than one entry in this many is too large to leave undecided or to take from a small sample. */
+    private static final int LARGE_CHANGE_DIVISOR = 20;
+
+    /** Honest floodfills can tie on a member that returns just as it is removed, so even a small roster allows this many. */
+    private static final int MAX_TIED_ENTRY_COUNT = 3;
+
+    private static final int MAX_CONCURRENT_DOWNLOADS = 4;
+    private static final int MIN_UNANIMOUS_VOTER_COUNT = 4;
+
+    /** What the replies must include for the poll to count. */
+    public enum Requirement {
+        /** Votes from most of the sample. Stale ones count, or a network could never start. */
+        MAJORITY,
+        /** That, or a few fresh votes: most members of an old table may have left permanently. */
+        MAJORITY_OR_FRESH,
+        /**
+         * Votes from more than a third of the sample, or a few fresh ones. For a router that is still fresh: with a third on
+         * its side of a partition, the other side cannot remove anyone (R15).
+         */
+        THIRD_OR_FRESH,
+        /** Fresh votes from most of the sample. */
+        FRESH_MAJORITY
+    }
+
+    /**
+     * The outcome of a poll.
+     *
+     * @param delta the majority's changes, or null if the poll failed
+     * @param large whether {@code delta} changes a large share of the roster
+     * @param contested whether {@code delta} has a change that is not unanimous
+     * @param conclusive false if a single liar may have kept changes out of {@code delta}
+     * @param majorityReplied whether most of the sample was reachable
+     */
+    public record Result(
+            @Nullable RosterDelta delta,
+            boolean large,
+            boolean contested,
+            boolean conclusive,
+            boolean majorityReplied,
+            long startMonotonicMillis) {
+        /** Returns this result with only the changes that {@code later} has too, or a failure if that poll failed. */
+        Result intersectWith(Result later) {
+            return delta == null || later.delta == null
+                    ? later
+                    : new Result(
+                            delta.intersectWith(later.delta),
+                            large,
+                            false,
+                            conclusive,
+                            majorityReplied,
+                            startMonotonicMillis);
+        }
+    }
+
+    private record ReceivedVote(Response.Reply reply, Vote vote) {}
+
+    private final MembershipContext context;
+    private final List<Roster> bases;
+    private final VoteTally tally;
+    private final Consumer<Result> callback;
+    private final long startMonotonicMillis;
+    private final long startWallMillis;
+    private final Queue<VoteTally.Ballot> unknownBallots = new ArrayDeque<>();
+    private final Map<VoteTally.Ballot, RosterDownload> downloads = new LinkedHashMap<>();
+    private Cancellable request = Cancellable.NONE;
+    private boolean responded;
+    private boolean majorityReplied;
+
+    public RosterPoll(MembershipContext context, LocalRoster local, Consumer<Result> callback) {
+
+        this.context = context;
+        this.callback = callback;
+        List<Roster> versions = local.getVersions();
+        bases = List.copyOf(versions.subList(0, Math.min(LocalRoster.BASE_COUNT, versions.size())));
+        tally = new VoteTally(context.cache(), local.getRoster());
+        versions.forEach(tally::addRoster);
+        startMonotonicMillis = context.getMonotonicMillis();
+        startWallMillis = context.getWallMillis();
+    }
+
+    public void start(PeerSample sample, Requirement requirement, int timeoutMillis) {
+        if (sample.peers().isEmpty()) {
+            request = context.schedule(0, () -> finishPoll(null));
+            return;
+        }
+        ByteWriter payload = MembershipMessage.POLL.createWriter().writeU8(bases.size());
+        bases.forEach(base -> payload.writeLong(base.getDigest().high()));
+        // A large sample nearly always includes a dead peer, whose vote is not worth a timeout.
+        int peerCount = sample.peers().size();
+        int replyCount = Math.max(RosterRefresher.NARROW_PEER_COUNT, peerCount - peerCount / 4);
+        request = context.sendToAll(
+                sample.peers(),
+                payload.toByteArray(),
+                replyCount,
+                timeoutMillis,
+                response -> handleResponse(response, sample, requirement));
+    }
+
+    /** Cancels the poll and returns true, unless it has its votes and is downloading. */
+    boolean cancelIfWaiting() {
+        request.cancel();
+        return !responded;
+    }
+
+    private void handleResponse(Response response, PeerSample sample, Requirement requirement) {
+        responded = true;
+        majorityReplied = response.replies().size() >= sample.getMajorityCount();
+        List<ReceivedVote> votes = decodeVotes(response);
+        List<ReceivedVote> freshVotes =
+                votes.stream().filter(received -> received.vote().fresh()).toList();
+        boolean hasMajority = votes.size() >= sample.getMajorityCount();
+        // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
+        boolean hasEnoughFresh = freshVotes.size() >= (sample.peers().size() <= 5 ? 2 : 3);
+        boolean sufficient = switch (requirement) {
+            case MAJORITY -> hasMajority;
+            case MAJORITY_OR_FRESH -> hasMajority || hasEnoughFresh;
+            case THIRD_OR_FRESH ->
+                hasMajority
+                        || hasEnoughFresh
+                        || 3 * votes.size() > sample.peers().size();
+            case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
+        };
+        if (!sufficient) {
+            finishPoll(null);
+            return;
+        }
+        // Peers that return from a partition must not outvote the others; nor may a few liars decide alone by claiming
+        // to be the only fresh ones.
+        boolean ignoreStale = freshVotes.size() >= 2 && 3 * freshVotes.size() > votes.size();
+        votes.forEach(this::applyAttachedDelta);
+        (ignoreStale ? freshVotes : votes)
+                .forEach(received -> tally.addVote(received.reply().floodfill(), received.vote()));
+        unknownBallots.addAll(tally.getUnknownBallots());
+        // The first download runs alone, because it brings most pages of the others.
+        advanceDownloads(1);
+    }
+
+    private List<ReceivedVote> decodeVotes(Response response) {
+        List<ReceivedVote> votes = new ArrayList<>();
+        for (Response.Reply reply : response.replies()) {
+            boolean refused = reply.payload().length == 0;
+            Vote vote = refused ? null : context.decodeOrNull(() -> Vote.decode(reply.payload()));
+            if (vote != null) {
+                votes.add(new ReceivedVote(reply, vote));
+                context.clockOffsets().addPollSample(startWallMillis - vote.wallMillis());
+            }
+        }
+        return votes;
+    }
+
+    /** A false delta does no harm: it gives a roster with another digest, for which the peer has not voted. */
+    private void applyAttachedDelta(ReceivedVote received) {
+        byte[] attachment = received.reply().attachment();
+        Vote vote = received.vote();
+        if (attachment == null || vote.baseIndex() >= bases.size() || tally.isKnown(vote.rosterDigest())) {
+            return;
+        }
+        RosterDelta delta = context.decodeOrNull(() -> RosterDelta.decode(attachment));
+        if (delta != null) {
+            tally.addRoster(context.cache().applyDelta(context.getCrypto(), bases.get(vote.baseIndex()), delta));
+        }
+    }
+
+    /** Downloads unknown rosters until the remaining ones cannot change much. */
+    private void advanceDownloads(int maxDownloadCount) {
+        VoteTally.Outcome outcome = tally.countVotes();
+        boolean exhausted = unknownBallots.isEmpty() && downloads.isEmpty();
+        if (outcome != null
+                && isLarge(
+                        outcome.undecidedCount(), outcome.accepted().changes().size())
+                && (!exhausted || outcome.undecidedCount() > MAX_TIED_ENTRY_COUNT)) {
+            outcome = null;
+        }
+        if ((outcome != null && outcome.conclusive()) || exhausted) {
+            finishPoll(outcome);
+            return;
+        }
+        while (downloads.size() < maxDownloadCount && !unknownBallots.isEmpty()) {
+            startDownload(unknownBallots.remove());
+        }
+    }
+
+    private void startDownload(VoteTally.Ballot ballot) {
+        RosterDownload download =
+                new RosterDownload(context, ballot, tally.getVoters(), tally.getKnownRosters(), roster -> {
+                    downloads.remove(ballot);
+                    if (roster != null) {
+                        tally.addRoster(roster);
+                    }
+                    advanceDownloads(MAX_CONCURRENT_DOWNLOADS);
+                });
+        downloads.put(ballot, download);
+        download.start();
+    }
+
+    /** A new router's roster holds only the founders, so the accepted changes measure the network's size better. */
+    private boolean isLarge(int changeCount, int acceptedCount) {
+        return changeCount > Math.max(bases.get(0).size(), acceptedCount) / LARGE_CHANGE_DIVISOR;
+    }
+
+    private void finishPoll(VoteTally.@Nullable Outcome outcome) {
+        downloads.values().forEach(RosterDownload::cancel);
+        RosterDelta delta = outcome == null ? null : outcome.accepted();
+        boolean large = delta != null && isLarge(delta.changes().size(), 0);
+        boolean contested =
+                delta != null && !delta.changes().isEmpty() && !tally.isUnanimous(delta, MIN_UNANIMOUS_VOTER_COUNT);
+        boolean conclusive = outcome != null && outcome.conclusive();
+        callback.accept(new Result(delta, large, contested, conclusive, majorityReplied, startMonotonicMillis));
+    }
+}

@@ -1,0 +1,41 @@
+package net.redwater.netdb.core.membership.poll;
+
+import net.redwater.netdb.core.membership.roster.Digest;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+/**
+ * The reply to a poll.
+ *
+ * @param fresh whether the voter is ready and not isolated
+ * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
+ */
+public record Vote(boolean fresh, long wallMillis, Digest rosterDigest, int pageCount, int baseIndex) {
+    public static Vote decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        Vote vote = new Vote(
+                reader.readBoolean(),
+                Member.readTime(reader),
+                Digest.read(reader),
+                reader.readU16(),
+                reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1));
+        reader.requireEnd();
+        if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
+            throw new MalformedMessageException(
+                    "page count is " + vote.pageCount + ", expected at most " + Roster.MAX_PAGE_COUNT);
+        }
+        return vote;
+    }
+
+    public byte[] encode() {
+        return rosterDigest
+                .write(new ByteWriter().writeBoolean(fresh).writeLong(wallMillis))
+                .writeU16(pageCount)
+                .writeU8(baseIndex)
+                .toByteArray();
+    }
+}

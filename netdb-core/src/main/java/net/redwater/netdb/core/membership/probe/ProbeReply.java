@@ -1,0 +1,31 @@
+package net.redwater.netdb.core.membership.probe;
+
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/**
+ * The reply to a probe. Only the holder of the contact's encryption key, at the contact's address, can send it.
+ *
+ * @param optedOut whether the router asks to be removed
+ * @param memberId the ID of the entry that the router claims, or 0
+ * @param gossipChecksum a checksum of the router's {@link Gossip}, or 0 if that is empty
+ */
+public record ProbeReply(boolean optedOut, long wallMillis, long memberId, long gossipChecksum) {
+    public static ProbeReply decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        ProbeReply reply =
+                new ProbeReply(reader.readBoolean(), Member.readTime(reader), reader.readLong(), reader.readLong());
+        reader.requireEnd();
+        return reply;
+    }
+
+    public byte[] encode() {
+        return new ByteWriter()
+                .writeBoolean(optedOut)
+                .writeLong(wallMillis)
+                .writeLong(memberId)
+                .writeLong(gossipChecksum)
+                .toByteArray();
+    }
+}

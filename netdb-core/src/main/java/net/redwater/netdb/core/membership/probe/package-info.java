@@ -1,0 +1,5 @@
+/** First-hand evidence that a peer is reachable (R14), and that this router is not isolated (R15). */
+@NullMarked
+package net.redwater.netdb.core.membership.probe;
+
+import org.jspecify.annotations.NullMarked;

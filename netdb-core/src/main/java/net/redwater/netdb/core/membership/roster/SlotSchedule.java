@@ -1,0 +1,33 @@
+package net.redwater.netdb.core.membership.roster;
+
+/**
+ * The times at which rosters change. Changes are batched in slots of wall time, so that all floodfills pass through the
+ * same few rosters whatever the order in which gossip reaches them.
+ */
+public final class SlotSchedule {
+    public static final long SLOT_MILLIS = 10_000;
+
+    /** How long before its activation a floodfill is listed: a poll interval, and 30 s for clocks that are fast (R8). */
+    public static final long LISTING_LEAD_MILLIS = 60_000;
+
+    /** The time allowed for an announcement to reach every floodfill. */
+    public static final long GOSSIP_MILLIS = 15_000;
+
+    /** The longest time for which a ready router's table lacks a change that another's has (R8). */
+    public static final long MAX_VIEW_LAG_MILLIS = 60_000;
+
+    private SlotSchedule() {}
+
+    public static long roundUpToSlot(long wallMillis) {
+        return roundDownToSlot(wallMillis + SLOT_MILLIS - 1);
+    }
+
+    public static long roundDownToSlot(long wallMillis) {
+        return wallMillis - Math.floorMod(wallMillis, SLOT_MILLIS);
+    }
+
+    /** Returns the earliest activation time of which everyone can learn beforehand. */
+    public static long getEarliestActivationMillis(long wallMillis) {
+        return roundUpToSlot(wallMillis + GOSSIP_MILLIS + LISTING_LEAD_MILLIS);
+    }
+}

@@ -1,0 +1,49 @@
+package net.redwater.netdb.core.membership.state;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/** The median of the latest differences between the local clock and the peers' unadjusted clocks. */
+public final class ClockOffsetEstimator {
+    /** Three polls' worth, so that a plain router's status shows a clock step within a minute. */
+    private static final int POLL_SAMPLE_COUNT = 15;
+
+    /** A minute of heartbeats, which puts the median of clocks that are off by up to 20 s within about 3 s. */
+    private static final int HEARTBEAT_SAMPLE_COUNT = 63;
+
+    private long[] offsets = {};
+    private long medianMillis;
+    private long uncertaintyMillis;
+
+    public void addPollSample(long offsetMillis) {
+        addSample(offsetMillis, Math.max(POLL_SAMPLE_COUNT, offsets.length));
+    }
+
+    public void addHeartbeatSample(long offsetMillis) {
+        addSample(offsetMillis, HEARTBEAT_SAMPLE_COUNT);
+    }
+
+    public OptionalLong getMedianMillis() {
+        return offsets.length == 0 ? OptionalLong.empty() : OptionalLong.of(medianMillis);
+    }
+
+    /** Returns by how much the median may be too high: three standard errors, and close to 0 if the peers agree. */
+    public long getUncertaintyMillis() {
+        return uncertaintyMillis;
+    }
+
+    private void addSample(long offsetMillis, int maxSampleCount) {
+        if (offsets.length < maxSampleCount) {
+            offsets = Arrays.copyOf(offsets, offsets.length + 1);
+        }
+        System.arraycopy(offsets, 0, offsets, 1, offsets.length - 1);
+        offsets[0] = offsetMillis;
+        long[] sortedOffsets = offsets.clone();
+        Arrays.sort(sortedOffsets);
+        int medianIndex = sortedOffsets.length / 2;
+        // The rank of the true median in a sample of n has a standard deviation of sqrt(n) / 2.
+        int lowerBoundIndex = Math.max(0, medianIndex - (int) (1.5 * Math.sqrt(sortedOffsets.length)));
+        medianMillis = sortedOffsets[medianIndex];
+        uncertaintyMillis = medianMillis - sortedOffsets[lowerBoundIndex];
+    }
+}

@@ -1,0 +1,136 @@
+package net.redwater.netdb.core.membership.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.routing.FloodfillTable;
+
+/** One router's roster, its recent versions, and how far it can be trusted. */
+public final class LocalRoster {
+    /** The versions that a router offers as the base of a delta. */
+    public static final int BASE_COUNT = 3;
+
+    /** A listed floodfill serves deltas from versions that are up to 4 minutes old even if every slot brings a change. */
+    private static final int SERVED_VERSION_COUNT = 24;
+
+    /** Limits disk writes to about 350 bytes a second; the stored roster is only a starting point for a poll. */
+    private static final long SAVE_DELAY_MILLIS_PER_MEMBER = 250;
+
+    /** Where the roster came from. */
+    public enum Origin {
+        FOUNDERS,
+        PARTIAL_IMPORT,
+        IMPORT,
+        DISK,
+        POLL
+    }
+
+    private final MembershipContext context;
+    private final MembershipStore store;
+    private final TableTimeline timeline;
+    private final List<Roster> versions = new ArrayList<>(BASE_COUNT + 1);
+    private Origin origin = Origin.FOUNDERS;
+    private long confirmedMonotonicMillis;
+    private boolean saveScheduled;
+
+    public LocalRoster(MembershipContext context, MembershipStore store, TableTimeline timeline) {
+        this.context = context;
+        this.store = store;
+        this.timeline = timeline;
+        initializeRoster(context.getFounders(), Origin.FOUNDERS);
+    }
+
+    public void initializeRoster(Roster roster, Origin rosterOrigin) {
+        origin = rosterOrigin;
+        versions.clear();
+        versions.add(roster);
+        timeline.resetTables(roster);
+    }
+
+    public void load() {
+        store.load(MembershipStore.RowKind.ROSTER, bytes -> context.cache().decodeRoster(context.getCrypto(), bytes))
+                .forEach(roster -> initializeRoster(roster, Origin.DISK));
+        // Otherwise floodfills that restart before the first change would vote for the founders alone.
+        if (origin == Origin.IMPORT && getRoster().findMember(context.getOwnPosition()) != null) {
+            saveRoster();
+        }
+    }
+
+    public Roster getRoster() {
+        return versions.get(0);
+    }
+
+    /** Returns the recent rosters, newest first. */
+    public List<Roster> getVersions() {
+        return versions;
+    }
+
+    public FloodfillTable getTable() {
+        return timeline.getTable();
+    }
+
+    public Origin getOrigin() {
+        return origin;
+    }
+
+    /** Returns whether a majority confirmed the roster within the last view lag. */
+    public boolean isFresh() {
+        return getFreshnessLeftMillis() > 0;
+    }
+
+    public long getFreshnessLeftMillis() {
+        return origin == Origin.POLL
+                ? confirmedMonotonicMillis + SlotSchedule.MAX_VIEW_LAG_MILLIS - context.getMonotonicMillis()
+                : 0;
+    }
+
+    /** Applies the result of a poll that began at {@code pollMonotonicMillis}. */
+    public void applyPollResult(RosterDelta delta, long pollMonotonicMillis) {
+        // Only after two view lags is it certain that no ready router uses the old table.
+        boolean obsolete = origin != Origin.POLL || getFreshnessLeftMillis() < -SlotSchedule.MAX_VIEW_LAG_MILLIS;
+        applyDelta(delta);
+        if (obsolete) {
+            timeline.resetTables(getRoster());
+        }
+        if (origin == Origin.PARTIAL_IMPORT) {
+            versions.subList(1, versions.size()).clear();
+        }
+        origin = Origin.POLL;
+        confirmedMonotonicMillis = pollMonotonicMillis;
+    }
+
+    public void applyDelta(RosterDelta delta) {
+        Roster roster = context.cache().applyDelta(context.getCrypto(), getRoster(), delta);
+        if (!roster.equals(getRoster())) {
+            versions.remove(roster);
+            versions.add(0, roster);
+            int limit = roster.findMember(context.getOwnPosition()) == null ? BASE_COUNT : SERVED_VERSION_COUNT;
+            versions.subList(Math.min(limit, versions.size()), versions.size()).clear();
+            scheduleSave();
+        }
+        timeline.updateTables(roster);
+    }
+
+    private void scheduleSave() {
+        if (saveScheduled) {
+            return;
+        }
+        saveScheduled = true;
+        // The first roster is saved at once, so that a restart does not depend on the seeds.
+        long delayMillis = origin == Origin.FOUNDERS
+                ? 0
+                : SAVE_DELAY_MILLIS_PER_MEMBER * getRoster().size();
+        context.schedule(delayMillis, () -> {
+            saveScheduled = false;
+            if (origin != Origin.PARTIAL_IMPORT) {
+                saveRoster();
+            }
+        });
+    }
+
+    private void saveRoster() {
+        store.put(MembershipStore.RowKind.ROSTER, 0, getRoster().encode());
+    }
+}

@@ -1,0 +1,113 @@
+package net.redwater.netdb.core.membership.state;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import net.redwater.netdb.core.collection.RandomSelection;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** The collaborators that every part of one router's membership protocol needs. */
+public record MembershipContext(
+        Environment environment,
+        NetworkDefinition network,
+        RouterIdentity identity,
+        Channel channel,
+        MembershipCache cache,
+        ClockOffsetEstimator clockOffsets) {
+
+    /** Deltas from this many peers are the majority of the largest poll. */
+    private static final int MAX_ATTACHMENT_COUNT = 8;
+
+    public long getWallMillis() {
+        return environment.clock().getWallTimeMillis();
+    }
+
+    /**
+     * Returns the peers' median wall time, within the tolerated skew of the local clock. It only aligns the slots in which
+     * floodfills edit their rosters; ages, activations and records always follow the local clock.
+     */
+    public long getSlotClockMillis() {
+        long maxSkewMillis = getParameters().maxClockSkewMillis();
+        long offsetMillis = clockOffsets.getMedianMillis().orElse(0);
+        return getWallMillis() - Math.max(-maxSkewMillis, Math.min(maxSkewMillis, offsetMillis));
+    }
+
+    public long getMonotonicMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+
+    public CryptoSuite getCrypto() {
+        return environment.crypto();
+    }
+
+    public NetworkParameters getParameters() {
+        return network.parameters();
+    }
+
+    public long getOwnPosition() {
+        return identity.key().getPosition();
+    }
+
+    public Roster getFounders() {
+        return cache.getTrustedRoster(getCrypto(), network.founders());
+    }
+
+    public Cancellable schedule(long delayMillis, Runnable task) {
+        return environment.scheduler().schedule(Math.max(0, delayMillis), task);
+    }
+
+    /** Sends one payload to 1 to 32 {@code peers}, and responds once {@code replyCount} of them have replied. */
+    public Cancellable sendToAll(
+            List<Contact> peers, byte[] payload, int replyCount, int timeoutMillis, Consumer<Response> callback) {
+        List<Request.Target> targets = Request.Target.createAll(peers, payload);
+        List<Request.CompletionRule> rules = replyCount >= peers.size()
+                ? List.of()
+                : List.of(new Request.CompletionRule(-1 >>> (Integer.SIZE - peers.size()), replyCount));
+        int attachmentLimit = Math.min(peers.size(), MAX_ATTACHMENT_COUNT);
+        return channel.send(new Request(targets, rules, attachmentLimit, null, false, timeoutMillis), callback);
+    }
+
+    /** Asks {@code peer} for an attachment. {@code callback} gets an empty array if none arrives. */
+    public Cancellable fetchAttachment(Contact peer, byte[] payload, int timeoutMillis, Consumer<byte[]> callback) {
+        return channel.send(Request.createSingle(peer, payload, timeoutMillis), response -> {
+            byte[] attachment = response.replies().isEmpty()
+                    ? null
+                    : response.replies().get(0).attachment();
+            callback.accept(attachment == null ? MembershipMessage.EMPTY_PAYLOAD : attachment);
+        });
+    }
+
+    /** Returns the result of {@code decoder}, or null if its input is malformed: such a reply counts as silence. */
+    public <T> @Nullable T decodeOrNull(Supplier<T> decoder) {
+        try {
+            return decoder.get();
+        } catch (MalformedMessageException exception) {
+            incrementCounter(
+                    "membership_malformed_values", "Membership replies and stored values that failed to parse.");
+            return null;
+        }
+    }
+
+    /** Counters are created on first use, because most routers never need most of them. */
+    public void incrementCounter(String name, String help) {
+        environment.metrics().getCounter(name, help).increment();
+    }
+
+    /** Returns up to {@code count} distinct random elements, in time proportional to {@code count}. */
+    public <T> List<T> drawSample(List<T> elements, int count) {
+        return RandomSelection.selectElements(environment.random(), elements, count);
+    }
+}

@@ -1,0 +1,29 @@
+package net.redwater.netdb.core.membership.state;
+
+import java.util.List;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.RequestType;
+
+/** The second byte of a membership request. The ordinal is the wire code. */
+public enum MembershipMessage {
+    POLL,
+    GET_MANIFEST,
+    GET_PAGE,
+    PROBE,
+    GET_GOSSIP,
+    GET_ANNOUNCEMENTS,
+    ANNOUNCE;
+
+    public static final byte[] EMPTY_PAYLOAD = {};
+
+    private static final List<MembershipMessage> VALUES = List.of(values());
+
+    public static MembershipMessage read(ByteReader reader) {
+        return VALUES.get(reader.readBoundedU8("membership message type", VALUES.size() - 1));
+    }
+
+    public ByteWriter createWriter() {
+        return RequestType.MEMBERSHIP.createWriter().writeU8(VALUES.indexOf(this));
+    }
+}

@@ -1,0 +1,104 @@
+package net.redwater.netdb.core.membership.state;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.runtime.Cancellable;
+
+/** Derives the current, recent and upcoming tables from a roster as time passes (R8). */
+public final class TableTimeline {
+    /** Honest rosters have one stage per slot of the listing lead and of the clock skew. */
+    private static final int MAX_UPCOMING_STAGES = 16;
+
+    private static final int MAX_RETIRED_TABLES = 64;
+
+    private record RetiredTable(FloodfillTable table, long expiryMonotonicMillis) {}
+
+    private final MembershipContext context;
+    private final Runnable changeListener;
+    private final List<RetiredTable> retiredTables = new ArrayList<>();
+    private FloodfillTable table = FloodfillTable.EMPTY;
+    private List<FloodfillTable> writeTables = List.of(table);
+    private Cancellable timer = Cancellable.NONE;
+
+    /** {@code changeListener} runs when time alone has changed the tables. */
+    public TableTimeline(MembershipContext context, Runnable changeListener) {
+        this.context = context;
+        this.changeListener = changeListener;
+    }
+
+    public FloodfillTable getTable() {
+        return table;
+    }
+
+    public List<FloodfillTable> getWriteTables() {
+        return writeTables;
+    }
+
+    /**
+     * Starts from {@code roster} when the previous one was too old for any ready router to be using it. The table before
+     * the latest activations stands in for the history that this router has missed.
+     */
+    void resetTables(Roster roster) {
+        retiredTables.clear();
+        table = getTable(roster, roster.getStage(context.getWallMillis() - SlotSchedule.MAX_VIEW_LAG_MILLIS));
+        updateTables(roster);
+    }
+
+    void updateTables(Roster roster) {
+        long nowMillis = context.getMonotonicMillis();
+        int stage = roster.getStage(context.getWallMillis());
+        FloodfillTable currentTable = getTable(roster, stage);
+        retiredTables.removeIf(retired -> retired.expiryMonotonicMillis() <= nowMillis);
+        if (!currentTable.equals(table) && table.size() > 0) {
+            if (retiredTables.size() == MAX_RETIRED_TABLES) {
+                retiredTables.remove(0);
+            }
+            retiredTables.add(new RetiredTable(table, nowMillis + SlotSchedule.MAX_VIEW_LAG_MILLIS));
+        }
+        table = currentTable;
+        updateWriteTables(roster, stage);
+        scheduleUpdate(roster, stage);
+    }
+
+    private void updateWriteTables(Roster roster, int stage) {
+        Set<FloodfillTable> tables = new LinkedHashSet<>();
+        retiredTables.forEach(retired -> tables.add(retired.table()));
+        tables.add(table);
+        int lastStage = Math.min(roster.getLastStage(), stage + MAX_UPCOMING_STAGES);
+        for (int upcomingStage = stage + 1; upcomingStage <= lastStage; upcomingStage++) {
+            tables.add(getTable(roster, upcomingStage));
+        }
+        List<FloodfillTable> updatedTables = List.copyOf(tables);
+        if (!updatedTables.equals(writeTables)) {
+            writeTables = updatedTables;
+        }
+    }
+
+    private void scheduleUpdate(Roster roster, int stage) {
+        long delayMillis = Long.MAX_VALUE;
+        if (stage < roster.getLastStage()) {
+            delayMillis = roster.getStageEndMillis(stage) - context.getWallMillis();
+        }
+        if (!retiredTables.isEmpty()) {
+            delayMillis =
+                    Math.min(delayMillis, retiredTables.get(0).expiryMonotonicMillis() - context.getMonotonicMillis());
+        }
+        timer.cancel();
+        timer = Cancellable.NONE;
+        if (delayMillis < Long.MAX_VALUE) {
+            timer = context.schedule(delayMillis, () -> {
+                updateTables(roster);
+                changeListener.run();
+            });
+        }
+    }
+
+    private FloodfillTable getTable(Roster roster, int stage) {
+        return context.cache().getTable(context.getCrypto(), roster, stage);
+    }
+}
