@@ -6,18 +6,16 @@ import java.util.Map;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the answers of one lookup, and decides when they allow a result (R5, R6). */
+/** Verifies and counts the answers of one lookup (R1, R5). */
 final class ReadTally {
     /** What the answers so far allow. */
     enum Verdict {
@@ -25,9 +23,6 @@ final class ReadTally {
         UNCONFIRMED,
         CONFIRMED
     }
-
-    /** How often each missing replica must have timed out before a lookup finishes without any group's quorum. */
-    private static final int NO_QUORUM_MISS_COUNT = 3;
 
     private final ClientContext context;
     private final RecordKey key;
@@ -106,29 +101,13 @@ final class ReadTally {
                 && !answer.stamp().isNewerThan(getNewestStamp());
     }
 
+    /** Returns the attempts that got a response of the replicas, or valid attestations. */
+    List<Attempt> getAnsweredAttempts() {
+        return answeredAttempts;
+    }
+
     Verdict getVerdict(ReplicaGroups groups, boolean timedOut) {
-        boolean retried = answeredAttempts.size() >= 2;
-        if (!timedOut) {
-            for (Contact member : retried && canRelyOnSeniors(groups) ? groups.senior() : groups.getMembers()) {
-                // A quorum may lack a version that was saved unconfirmed, so every claim gets one chance.
-                if (findUnbackedClaim(member) != null && states.getState(member).getMissCount() == 0) {
-                    return Verdict.INCOMPLETE;
-                }
-            }
-        }
-        MembershipView membership = context.membership();
-        // The groups of an outdated table may have been replaced, so what they lack may exist.
-        if (!membership.isReady() && !(reachesClosestWriteQuorum(groups, timedOut) && hasLiveRecord())) {
-            return Verdict.INCOMPLETE;
-        }
-        if (Quorum.areMet(groups.getReadQuorums(), this::hasFirmAnswer)) {
-            return membership.isConnected() ? Verdict.CONFIRMED : Verdict.UNCONFIRMED;
-        }
-        boolean sufficient = (Quorum.areMet(groups.getReadQuorums(), this::hasAnswer) && isExhaustive(groups, timedOut))
-                || ((retried || timedOut)
-                        && (!membership.isIsolated() || reachesClosestWriteQuorum(groups, timedOut))
-                        && isSufficientWithoutQuorums(groups, timedOut));
-        return sufficient ? Verdict.UNCONFIRMED : Verdict.INCOMPLETE;
+        return new ReadRules(this, states, context.membership(), groups, timedOut).getVerdict();
     }
 
     /** Returns whether so many of the closest group hold the newest record that later lookups will find it too. */
@@ -151,77 +130,27 @@ final class ReadTally {
         });
     }
 
-    /** Otherwise each Sybil could add a round trip to the lookup, by timing out or by claiming a version in turn. */
-    private boolean canRelyOnSeniors(ReplicaGroups groups) {
-        return isClosestGroupSuspect(groups)
-                && ReplicaGroups.getReadQuorum(groups.senior()).isMet(this::hasAnswer);
-    }
-
-    /** If so, an isolated router is not the one that is cut off from this key (R15), as in an even split. */
-    private boolean reachesClosestWriteQuorum(ReplicaGroups groups, boolean timedOut) {
-        // A first hop is never asked (R11), but by relaying a response it has shown that it is on this side.
-        return ReplicaGroups.getWriteQuorum(groups.closest())
-                .isMet(member -> hasAnswer(member)
-                        || (timedOut && answeredAttempts.stream().anyMatch(attempt -> !attempt.canReach(member))));
-    }
-
-    private boolean isSufficientWithoutQuorums(ReplicaGroups groups, boolean timedOut) {
-        Quorum seniorQuorum = ReplicaGroups.getReadQuorum(groups.senior());
-        if (seniorQuorum.isMet(this::hasFirmAnswer)) {
-            return timedOut
-                    || ReplicaGroups.getReadQuorum(groups.closest()).isMet(this::hasFirmAnswer)
-                    || isClosestGroupSuspect(groups)
-                    || !hasPendingReplica(groups);
-        }
-        if (seniorQuorum.isMet(this::hasAnswer)) {
-            return isExhaustive(groups, timedOut);
-        }
-        // The closest group may consist of Sybils, and their last relays can fake the silence of all others. So seniors
-        // that refuse or are missing are awaited through every tunnel, and never overruled by a record's absence.
-        boolean isLastResort = timedOut && hasLiveRecord();
-        if (!isLastResort && !ReplicaGroups.getWeakQuorum(groups.senior()).isMet(this::hasAnswer)) {
-            return false;
-        }
-        List<ReplicaState> missing = findMissingStates(groups);
-        boolean restAreSilent = missing.stream().allMatch(state -> state.isSilent(timedOut));
-        if (ReplicaGroups.getReadQuorum(groups.closest()).isMet(this::hasAnswer)) {
-            return restAreSilent || isLastResort;
-        }
-        // An overloaded replica omits some refusals, so once it has been busy, its silence is no evidence.
-        return restAreSilent
-                && new Quorum(groups.getMembers(), ReplicaGroups.MIN_REPLICA_COUNT).isMet(this::hasAnswer)
-                && missing.stream().allMatch(state -> !state.isBusy() && state.getMissCount() >= NO_QUORUM_MISS_COUNT);
-    }
-
-    /** Provisional answers may lack a version that any other replica holds, so all that are not silent must answer (R7). */
-    private boolean isExhaustive(ReplicaGroups groups, boolean timedOut) {
-        List<ReplicaState> missing = findMissingStates(groups);
-        return timedOut
-                ? hasLiveRecord() || missing.stream().noneMatch(ReplicaState::isRefusing)
-                : missing.stream().allMatch(state -> state.isSilent(false));
-    }
-
     boolean hasLiveRecord() {
         return newestRecord != null
                 && VersionMemory.SeenVersion.of(newestRecord)
                         .isLive(context.environment().clock());
     }
 
-    private List<ReplicaState> findMissingStates(ReplicaGroups groups) {
+    List<ReplicaState> findMissingStates(ReplicaGroups groups) {
         return groups.getMembers().stream()
                 .filter(member -> !hasAnswer(member) && !isProvenFaulty(member))
                 .map(states::getState)
                 .toList();
     }
 
-    private boolean hasAnswer(Contact replica) {
+    boolean hasAnswer(Contact replica) {
         return states.getState(replica).reply instanceof DirectoryReply.Answer && findUnbackedClaim(replica) == null;
     }
 
     /** Returns whether {@code replica} has never replied, and further timeouts could not change the verdict. */
     boolean isProvenSilent(Contact replica) {
         ReplicaState state = states.getState(replica);
-        return state.reply == null && state.isSilent(false) && state.getMissCount() >= NO_QUORUM_MISS_COUNT;
+        return state.reply == null && state.isSilent(false) && state.getMissCount() >= ReadRules.NO_QUORUM_MISS_COUNT;
     }
 
     /** Returns whether {@code replica} sent what no honest one would. A future date may be this clock's error. */
