@@ -23,7 +23,7 @@ final class Placement {
         this.routerKey = routerKey;
     }
 
-    boolean isSelf(Contact contact) {
+    private boolean isSelf(Contact contact) {
         return contact.routerKey().equals(routerKey);
     }
 

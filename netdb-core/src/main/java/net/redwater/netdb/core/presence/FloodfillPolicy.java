@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a router volunteers as a floodfill. */
 record FloodfillPolicy(FloodfillMode mode, long bandwidthBytesPerSecond, long maxClockSkewMillis) {
-    static final long MIN_BANDWIDTH_BYTES_PER_SECOND = 128_000;
-    static final long MIN_UPTIME_MILLIS = Duration.ofHours(2).toMillis();
+    private static final long MIN_BANDWIDTH_BYTES_PER_SECOND = 128_000;
+    private static final long MIN_UPTIME_MILLIS = Duration.ofHours(2).toMillis();
 
     /**
      * What a router has measured about itself.

@@ -3,7 +3,6 @@ package net.redwater.netdb.core.presence;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -11,7 +10,6 @@ import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 
@@ -27,15 +25,12 @@ record PresenceContext(
 
     /** Returns up to {@code maxCount} random floodfills that {@code filter} accepts, other than this router. */
     List<Contact> selectFloodfills(int maxCount, Predicate<Contact> filter) {
-        return RandomSelection.selectElements(
+        return membership
+                .getTable()
+                .drawContacts(
                         environment.random(),
-                        membership.getTable().getFloodfills(),
                         maxCount,
-                        floodfill -> !floodfill.contact().routerKey().equals(identity.key())
-                                && filter.test(floodfill.contact()))
-                .stream()
-                .map(Floodfill::contact)
-                .toList();
+                        floodfill -> !floodfill.routerKey().equals(identity.key()) && filter.test(floodfill));
     }
 
     /** Sends {@code payload} to each of {@code routers}, and waits for all replies or the round-trip timeout. */

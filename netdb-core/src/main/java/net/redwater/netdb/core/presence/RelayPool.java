@@ -22,7 +22,7 @@ import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relays that a floodfill hands out: those among its stored router records that answered a ping. Records cost
+ * The relays that a floodfill includes in samples: those among its stored router records that answered a ping. Records cost
  * nothing to create, so a claimed endpoint alone earns no share of other routers' tunnels. The pool is maintained when
  * it is read, and needs no timer.
  */

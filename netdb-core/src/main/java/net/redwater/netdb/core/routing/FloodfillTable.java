@@ -5,8 +5,11 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +84,15 @@ public final class FloodfillTable {
     /** Returns whether the member at {@code position} is in the oldest third, or among the 8 oldest. */
     public boolean isSenior(long position) {
         return seniorIndex.indexOf(position) >= 0;
+    }
+
+    /** Returns up to {@code maxCount} random members that {@code filter} accepts, in random order. */
+    public List<Contact> drawContacts(RandomGenerator random, int maxCount, Predicate<Contact> filter) {
+        return RandomSelection.selectElements(
+                        random, floodfills, maxCount, floodfill -> filter.test(floodfill.contact()))
+                .stream()
+                .map(Floodfill::contact)
+                .toList();
     }
 
     /** Returns up to {@code count} members by increasing XOR distance from {@code position}. */

@@ -223,14 +223,7 @@ final class FloodfillSurvey {
     }
 
     private List<Contact> selectFloodfills() {
-        return RandomSelection.selectElements(
-                        environment.random(),
-                        membership.getTable().getFloodfills(),
-                        Request.MAX_TARGETS,
-                        floodfill -> isPeer(floodfill.contact()))
-                .stream()
-                .map(Floodfill::contact)
-                .toList();
+        return membership.getTable().drawContacts(environment.random(), Request.MAX_TARGETS, this::isPeer);
     }
 
     private boolean isTableSmall() {

@@ -21,7 +21,7 @@ final class Announcer {
     private static final long MAX_RETRY_MILLIS = 16_000;
     private static final long RECHECK_MILLIS = Duration.ofMinutes(10).toMillis();
 
-    /** Giving up an age cannot be undone, so one unlucky sample must not cause it. */
+    /** Discarding an age cannot be undone, so one unlucky sample must not cause it. */
     private static final int MAX_AGE_REFUSAL_COUNT = 4;
 
     private final MembershipContext context;
