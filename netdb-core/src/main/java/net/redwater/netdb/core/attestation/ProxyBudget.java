@@ -12,7 +12,7 @@ final class ProxyBudget {
     static final int MIN_FULL_BATCH_SIZE = 3;
 
     static final int SMALL_BATCH_INTERVAL_MILLIS = 200;
-    static final int SMALL_BATCH_BURST_COUNT = 10;
+    private static final int SMALL_BATCH_BURST_COUNT = 10;
 
     private static final double PACED_BANDWIDTH_FRACTION = 0.75;
     private static final int ADMISSION_BURST_MILLIS = 400;

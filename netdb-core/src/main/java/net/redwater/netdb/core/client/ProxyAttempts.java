@@ -62,7 +62,7 @@ final class ProxyAttempts {
     /** Whether no floodfill was left to ask, as in a small network. */
     private boolean exhausted;
 
-    private boolean distrusting;
+    private boolean invalidAnswerReceived;
     private boolean overloaded;
     private @Nullable Attempt pendingAttempt;
 
@@ -86,7 +86,8 @@ final class ProxyAttempts {
         }
         enabled |= attempt.index() > 0 && isHot();
         boolean due = enabled && (isHot() ? !acquireFallback(attempt) : requestsByAttemptIndex.isEmpty());
-        ProxyRequest sent = due ? requestFactory.createRequest(attempt, groups.getMembers(), distrusting) : null;
+        ProxyRequest sent =
+                due ? requestFactory.createRequest(attempt, groups.getMembers(), invalidAnswerReceived) : null;
         if (sent == null) {
             exhausted |= due;
             pendingAttempt = null;
@@ -221,7 +222,7 @@ final class ProxyAttempts {
         try {
             answer = ProxyAnswer.decode(attachment);
         } catch (MalformedMessageException exception) {
-            distrusting = true;
+            invalidAnswerReceived = true;
             return false;
         }
         Map<Contact, DirectoryReply.Answer> answers = answer.verifyAnswers(
@@ -233,7 +234,7 @@ final class ProxyAttempts {
         byte[] record = answer.record().length == 0 && knownRecord != null ? knownRecord.getBytes() : answer.record();
         if (!tally.recordAttestedAnswers(attempt, answers, record)) {
             // An honest proxy whose batch failed sends no attestations. Asking more proxies would add to the cause.
-            distrusting |= !answer.attestations().isEmpty();
+            invalidAnswerReceived |= !answer.attestations().isEmpty();
             failedBatchCount += answer.attestations().isEmpty() ? 1 : 0;
             return false;
         }

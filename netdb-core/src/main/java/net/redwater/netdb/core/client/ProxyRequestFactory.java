@@ -42,14 +42,14 @@ final class ProxyRequestFactory {
         this.selector = selector;
     }
 
-    /** Returns null if no floodfill is left to ask. A lookup is {@code distrusting} after an invalid answer. */
+    /** Returns null if no floodfill is left to ask. */
     @Nullable
-    ProxyRequest createRequest(Attempt attempt, List<Contact> replicas, boolean distrusting) {
+    ProxyRequest createRequest(Attempt attempt, List<Contact> replicas, boolean invalidAnswerReceived) {
         HotKeys hotKeys = context.hotKeys();
         Referral referral = hotKeys.getReferral(key);
         int proxyCount = (referral.isHot() ? referral : HotKeys.ASSUMED_REFERRAL).proxyCount();
         HotKeys.Route route = hotKeys.getRoute(key, attempt.tunnel());
-        if (ProxySelector.isOutgrown(route, proxyCount)) {
+        if (ProxySelector.isRouteOutdated(route, proxyCount)) {
             route = route.withoutProxies();
         }
         boolean congested = hotKeys.isCongested(key);
@@ -58,7 +58,7 @@ final class ProxyRequestFactory {
                 && !congested
                 && attempt.index() < SURPLUS_ATTEMPT_COUNT
                 && selector.allowsSurplus(proxyCount);
-        boolean redundant = route.proxies().isEmpty() && (distrusting || (surplus && attempt.index() > 0));
+        boolean redundant = route.proxies().isEmpty() && (invalidAnswerReceived || (surplus && attempt.index() > 0));
         int requiredCount = hotKeys.getAnswerCount(key);
         int answerCount = redundant ? RETRY_ANSWER_COUNT : requiredCount;
         ProxySelector.Selection selection =

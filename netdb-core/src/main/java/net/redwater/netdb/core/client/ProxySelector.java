@@ -48,8 +48,8 @@ final class ProxySelector {
         this.routingKey = routingKey;
     }
 
-    /** Returns whether the crowd has grown so much since {@code route} was drawn that its proxies have too many clients. */
-    static boolean isOutgrown(HotKeys.Route route, int proxyCount) {
+    /** Returns whether {@code proxyCount} has grown so much that the proxies of {@code route} have too many clients. */
+    static boolean isRouteOutdated(HotKeys.Route route, int proxyCount) {
         return proxyCount > route.proxyCount() * COUNT_TOLERANCE;
     }
 
