@@ -199,7 +199,7 @@ class ClientTest {
 
     @Test
     void quorumsOfBothGroupsNeedNoProofThatTheWitnessesAreSilent() {
-        DirectoryFixture large = new DirectoryFixture(30);
+        DirectoryFixture large = new DirectoryFixture(64);
         large.publish(1);
         // The farthest witnesses, so that fewer than 3 are in the closest group.
         large.table
