@@ -63,7 +63,7 @@ final class AttemptScheduler {
     AttemptScheduler(ClientContext context, Operation operation) {
         this.context = context;
         this.operation = operation;
-        attempts = new SentAttempts(context.tunnels());
+        attempts = new SentAttempts(context.tunnels(), context.membership());
         throttle = new AttemptThrottle(context.environment(), context.retryBudget());
     }
 

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
@@ -18,9 +20,11 @@ final class SentAttempts {
     private static final long PLAUSIBLE_ROUND_TRIP_MILLIS = 700;
 
     private final TunnelPool pool;
+    private final MembershipView membership;
     private final List<SentAttempt> attempts = new ArrayList<>(2);
 
-    SentAttempts(TunnelPool pool) {
+    SentAttempts(TunnelPool pool, MembershipView membership) {
+        this.membership = membership;
         this.pool = pool;
     }
 
@@ -65,7 +69,7 @@ final class SentAttempts {
         for (Tunnel tunnel : pool.getTunnels()) {
             int penalty = 0;
             for (SentAttempt sent : attempts) {
-                penalty += sent.getPenalty(tunnel);
+                penalty += sent.getPenalty(tunnel) + (shareFloodfillFirstHop(sent.tunnel, tunnel) ? 1 : 0);
             }
             if (penalty < selectedPenalty) {
                 selected = tunnel;
@@ -73,6 +77,14 @@ final class SentAttempts {
             }
         }
         return selected;
+    }
+
+    /** A first hop is never asked (R11), so its answer needs a tunnel that begins elsewhere. */
+    private boolean shareFloodfillFirstHop(Tunnel earlier, Tunnel candidate) {
+        List<RecordKey> relayKeys = earlier.getRelayKeys();
+        return !relayKeys.isEmpty()
+                && relayKeys.get(0).equals(candidate.getRelayKeys().get(0))
+                && membership.getTable().contains(relayKeys.get(0));
     }
 
     /** A relay that stalls probes inflates its tunnel's round trip, and would otherwise leave time for few attempts. */

@@ -1,0 +1,61 @@
+package net.redwater.netdb.core.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.testing.ReadyMembership;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.junit.jupiter.api.Test;
+
+class SentAttemptsTest {
+    @Test
+    void retryAvoidsTheFloodfillThatWasTheFirstHop() {
+        List<Tunnel> tunnels = List.of(createTunnel(1, 2, 3), createTunnel(1, 2, 4), createTunnel(4, 1, 2));
+        Contact firstHop = new Contact(tunnels.get(0).getRelayKeys().get(0), new byte[32], Endpoint.ofIpv4(1, 1));
+        ReadyMembership membership = () -> FloodfillTable.of(List.of(new Floodfill(firstHop, 0)));
+        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels), membership);
+
+        attempts.addAttempt(tunnels.get(0), 0);
+
+        assertThat(attempts.selectTunnel()).isEqualTo(tunnels.get(2));
+    }
+
+    private static Tunnel createTunnel(int... positions) {
+        return new IdleTunnel(Arrays.stream(positions)
+                .mapToObj(position -> new RecordKey(position, 0, 0, 0))
+                .toList());
+    }
+
+    private record IdleTunnel(List<RecordKey> getRelayKeys) implements Tunnel {
+        @Override
+        public long getRoundTripMillis() {
+            return 0;
+        }
+
+        @Override
+        public Cancellable send(Request request, Consumer<Response> callback) {
+            return Cancellable.NONE;
+        }
+    }
+
+    private record FixedPool(List<Tunnel> getTunnels) implements TunnelPool {
+        @Override
+        public Cancellable addDemand(Runnable listener) {
+            return Cancellable.NONE;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
