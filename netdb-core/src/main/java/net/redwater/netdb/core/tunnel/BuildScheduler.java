@@ -79,7 +79,8 @@ final class BuildScheduler {
             if (!build.getPath().fallback() || context.fallback().hasSilentRelay(build.getPath())) {
                 continue;
             }
-            if (build.isLate()) {
+            // The survey may predate a second outage, so a pool without tunnels does not await its earlier rounds.
+            if (build.isLate() || (workingPaths.isEmpty() && context.fallback().hasFoundOutage())) {
                 suspectRelays.addAll(build.getPath().relays());
             } else {
                 paths.add(build.getPath());

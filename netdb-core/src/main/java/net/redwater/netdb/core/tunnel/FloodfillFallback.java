@@ -98,6 +98,10 @@ final class FloodfillFallback {
         return afterLateBuilds && !survey.hasFoundOutage() ? UNSURVEYED_PATH_COUNT : PATH_COUNT;
     }
 
+    boolean hasFoundOutage() {
+        return survey.hasFoundOutage();
+    }
+
     boolean hasSilentRelay(TunnelPath path) {
         return path.relays().stream().anyMatch(survey::isSilent);
     }

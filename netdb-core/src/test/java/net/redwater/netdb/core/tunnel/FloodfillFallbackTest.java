@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -153,6 +154,30 @@ class FloodfillFallbackTest {
         plainRelays.forEach(relay -> relay.host.crashProcess());
 
         assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(8_000);
+    }
+
+    @Test
+    void poolWithoutTunnelsStartsAFullRoundInEachSecondOfAnOutage() {
+        // On slow links a build is late only after several rounds.
+        fixture.network.setDelayMillis(200);
+        for (int count = 0; count < 4; count++) {
+            fixture.createClientPool().close();
+        }
+        plainRelays.forEach(relay -> relay.host.crashProcess());
+        floodfills.stream().skip(15).forEach(floodfill -> floodfill.host.crashProcess());
+        fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.BUILD_REQUEST
+                || datagram.source().equals(fixture.origin.contact.endpoint()));
+        fixture.measureRecoveryMillis(pool);
+        fixture.network.getCapturedDatagrams().clear();
+
+        fixture.scheduler.advanceTime(10_000);
+
+        assertThat(fixture.getOriginDatagrams(DatagramType.BUILD_REQUEST).stream()
+                        .filter(datagram -> fixture.table.hasEndpoint(datagram.destination()))
+                        .map(datagram -> ByteBuffer.wrap(datagram.bytes()))
+                        .distinct()
+                        .count())
+                .isBetween(24L, 33L);
     }
 
     @Test
