@@ -98,3 +98,11 @@ Still open: established floodfills are not limited per prefix, so one prefix add
 `sybil.toml` on one 32-core machine, commit `fc5028d`: 0 of 479,479 lookups failed, and there was no violation or stale answer. The
 targets' p99 was 964, 952 and 891 ms with fresh Sybils, and 1,221, 949 and 2,705 ms with aged ones. 53 of 23,921 publishes failed.
 On one-core machines, however, the arrival of fresh Sybils started a lasting overload ([real-machines.md](real-machines.md)).
+
+## The test of fresh Sybils measured noise
+
+The matrix limits the p99 with fresh Sybils to 1.15 times the p99 without. After unrelated changes one case gave 1.19. All 64 ratios
+then lay symmetrically between 0.85 and 1.19: with 3,600 lookups a p99 rests on 36 of them, so the limit was two standard
+deviations away, and most changes would have failed some case. The ratio is now taken at five times the lookup rate, with the same
+limit, seeds and duration. Its mean is 1.000, its standard deviation 0.029 and its maximum 1.084. The checks of the answers still
+run on the original workload.

@@ -17,7 +17,7 @@ import net.redwater.netdb.testbed.simulator.SimulationOptions;
  *
  * @param events the insides of the inline tables that are added to the scenario's events
  */
-record AttackScenario(long seed, List<String> events) {
+record AttackScenario(long seed, int lookupsPerSecond, List<String> events) {
     /** The run lasts longer than the 60 s in which stores still reach the former replicas. */
     private static final String SYBIL_EVENT_PREFIX = "at = '0s', kind = 'sybil'";
 
@@ -27,6 +27,7 @@ record AttackScenario(long seed, List<String> events) {
     static AttackScenario create(long seed) {
         return new AttackScenario(
                 seed,
+                40,
                 List.of(
                         "at = '0s', kind = 'load', publish_factor = 6",
                         "at = '10s', kind = 'join', role = 'relay', count = 40"));
@@ -46,14 +47,21 @@ record AttackScenario(long seed, List<String> events) {
     AttackScenario withoutSybils() {
         return new AttackScenario(
                 seed,
+                lookupsPerSecond,
                 events.stream()
                         .filter(event -> !event.startsWith(SYBIL_EVENT_PREFIX))
                         .toList());
     }
 
+    AttackScenario withLookupsPerSecond(int newLookupsPerSecond) {
+        return new AttackScenario(seed, newLookupsPerSecond, events);
+    }
+
     AttackScenario withEvent(String event) {
         return new AttackScenario(
-                seed, Stream.concat(events.stream(), Stream.of(event)).toList());
+                seed,
+                lookupsPerSecond,
+                Stream.concat(events.stream(), Stream.of(event)).toList());
     }
 
     Scenario toScenario() {
@@ -70,11 +78,13 @@ record AttackScenario(long seed, List<String> events) {
                 loss_percent = 0.5
                 clock_skew = "1s"
                 [load]
-                lookups_per_second = 40
+                lookups_per_second = %d
                 republish_interval = "60s"
                 record_bytes = [700, 700]
                 """.formatted(
-                        seed, events.stream().map(event -> "{" + event + "}").collect(Collectors.joining(","))));
+                        seed,
+                        events.stream().map(event -> "{" + event + "}").collect(Collectors.joining(",")),
+                        lookupsPerSecond));
     }
 
     AttackResult simulate() {

@@ -19,6 +19,9 @@ class SybilMatrixTest {
     /** Runs with and without Sybils draw different tunnels, which alone moves the p99 by several percent. */
     private static final double MAX_FRESH_P99_RATIO = 1.15;
 
+    /** At the scenario's own rate, the sampling error of that ratio is 7%; see journal/sybil-defenses.md. */
+    private static final int RATIO_LOOKUPS_PER_SECOND = 200;
+
     /** One cell of the matrix. Each has its own seed, and so its own network. */
     record Attack(int count, MisbehaviorMode mode, SybilAge age, boolean nextEpoch) {
         long getSeed() {
@@ -74,14 +77,13 @@ class SybilMatrixTest {
                 .returns(0L, AttackResult::violationCount)
                 .returns(0L, AttackResult::failedCount)
                 .returns(0L, AttackResult::staleCount);
-        assertThat(result.p99Millis())
-                .isLessThan(
-                        attack.age() == SybilAge.FRESH
-                                ? MAX_FRESH_P99_RATIO
-                                        * attack.createScenario()
-                                                .withoutSybils()
-                                                .simulate()
-                                                .p99Millis()
-                                : MAX_AGED_P99_MILLIS);
+        if (attack.age() == SybilAge.FRESH) {
+            AttackScenario scenario = attack.createScenario().withLookupsPerSecond(RATIO_LOOKUPS_PER_SECOND);
+            assertThat(scenario.simulate().p99Millis())
+                    .isLessThan(MAX_FRESH_P99_RATIO
+                            * scenario.withoutSybils().simulate().p99Millis());
+        } else {
+            assertThat(result.p99Millis()).isLessThan(MAX_AGED_P99_MILLIS);
+        }
     }
 }
