@@ -62,6 +62,7 @@ same floodfill as first hop, which is then never asked (R11).
 
 - **The checker** demanded lookups of a router whose side had 3 routers (seed 262). No path of 3 relays exists there. We
   exempted such readers, but an independent review found that this excused their wrong answers too, so we took it back.
+  Now only their refusals are excused.
 - **The first fallback drew last relays from the responders**, so each had just seen the origin's address. They are now drawn from
   the whole table, less those found silent. That changes nothing up to 33 floodfills, where the signal remains. Its effect on
   availability in a large split is not measured.
@@ -78,3 +79,41 @@ seed 262 and its kind come on top. The seeds:
 
 414, 646, 787, 1083, 1499, 1571, 1798, 2190, 2251, 2371, 3083, 3307, 3550, 3649, 3779, 4139, 4814, 5278, 6030, 6035,
 6611, 6870, 6939, 7163, 7171, 7195, 7883, 8134, 8587, 8819, 8923, 9163, 9222, 9294.
+
+## The third run, with a stricter checker
+
+Most of those 34 had the causes in [interruptions](interruptions.md); the rest were in [tunnels](tunnel-failover.md) and
+[polls](membership-agreement.md). Every failure below is one of promise 1, and ends `UNAVAILABLE`.
+
+| Commit | Seeds | Failing |
+|---|---|---|
+| `db51567` | 1 to 10,000 | 2849, 8103 |
+| `baea4e6` | About 3,000 from 40,001, never run before | None |
+| `8348d59` | The first 4,500 | 1926, 1942 |
+| `733c3ce` | The 1,376 mass outages and hostile replicas from 4,500 to 10,000 | 8303 |
+
+| Seed | Cause | State |
+|---|---|---|
+| 2849 | A new router reached 1 of its 3 seeds. | A precondition: a single seed could choose the router's whole table. |
+| 1926 | A retry used the same floodfill as first hop, whose answer was the missing one. | Fixed. |
+| 1942 | A partition followed a pause, so fallback builds went through floodfills that the survey had just found reachable. | Reduced. |
+| 8103, 8303 | Two relays misbehave at random, and attempts through several tunnels in a row are lost. | Open. |
+
+For 1942 we ran 80 variants with other times of the partition and 3 to 7 times the lookups. Single partitions showed no gain.
+
+| Option | Failing variants | Failed lookups |
+|---|---|---|
+| Await each fallback build until it is late | 11 | 28 |
+| In an outage without tunnels, start a full round every second (chosen) | 6 | 11 |
+| That, and forget a plain first hop's acknowledgement after 1.5 s instead of 2.5 s | 5 | 5 |
+| That, and rounds of 8 builds instead of 3 | 5 | 6 |
+
+The last two were not taken, because their cost in floodfill first hops and in load was not measured.
+
+**What it costs.** In the first 200 mass outages, violations fell from 214 to 0. Outside the precondition, failed lookups fell from
+12,480 to 11,125, stale ones rose from 2 to 4, and failed publishes rose from 830 to 1,089. The checker and the store protocol
+changed between these runs too, and the rise in failed publishes is not explained.
+
+**Finding rare failures sooner.** A profile of the exploration is flat, with no method above 8%. Forcing the worst links helped
+instead: with 400 ms, 2% loss, three times the lookups and only the first 20 s, 13 of 150 even splits failed, where the generated
+ones failed about 4 times in 1,000.
