@@ -110,6 +110,18 @@ For 1942 we ran 80 variants with other times of the partition and 3 to 7 times t
 
 The last two were not taken, because their cost in floodfill first hops and in load was not measured.
 
+For 8303 we ran 72 variants of seven such scenarios, on 400 ms links and with a lookup timeout of 7 s to make failures frequent.
+
+| Option | Failing variants | Failed lookups |
+|---|---|---|
+| Unchanged | 13 | 21 |
+| Ignore the build budget while only 2 tunnels work (a wrong guess) | 13 | 21 |
+| Use new tunnels before their probe returns | 11 | 14 |
+| After two unanswered attempts, hedge without awaiting the round trip | 8 | 13 |
+| The last two together | 8 | 11 |
+
+None removes the kind, and faster hedges add load where silence means overload, so none was taken.
+
 **What it costs.** In the first 200 mass outages, violations fell from 214 to 0. Outside the precondition, failed lookups fell from
 12,480 to 11,125, stale ones rose from 2 to 4, and failed publishes rose from 830 to 1,089. The checker and the store protocol
 changed between these runs too, and the rise in failed publishes is not explained.
