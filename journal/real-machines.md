@@ -1,14 +1,15 @@
 # Real machines
 
-**The full-size run failed.** `redwater.toml` overloaded 1,000 one-core machines, and was stopped early. Overload is
-metastable on such machines: once a few saturate, retries saturate the others. That is not fixed.
+`redwater.toml` runs on 250 machines with four cores each. **On 1,000 one-core machines it has failed twice.**
 
-All machines were virtual, with one AMD EPYC core, 4 GiB and an MTU of 1,500. Their speeds vary by up to a factor of 2,
-and their network is tunnelled by processes on the same core, which cost about as much as the routers. Smaller runs
-scale `redwater.toml` to the same 20 routers, 150 services and 40 lookups a second per machine, with its links, silent
+All machines were virtual, with AMD EPYC cores, 4 GiB per core and an MTU of 1,500. Their speeds vary by up to a factor of 2,
+and their network is tunnelled by processes on the same cores, which cost more than the routers. Smaller runs
+scale `redwater.toml` to the same 20 routers, 150 services and 40 lookups a second per core, with its links, silent
 floodfills and churn. Every figure is from one run.
 
-## The full-size run
+## First round: lasting overload
+
+### The full-size run
 
 Commit 0072672, the unchanged scenario, JDK 25 and the settings for small machines in docs/multi-host.md with a key
 rate of 200. At this size the machines' network delays a first packet to a peer, so until the early warmup each
@@ -20,7 +21,7 @@ after the setup. 20,000 routers without a table then asked the 16 seeds, whose m
 outside the JVM and dropped 140,000 to 290,000 datagrams each within 30 s (4 sampled). `run-host` now refuses so late a
 start. The seeds' vulnerability to a mass join remains.
 
-**Second launch.** ![Timeline](../docs/images/redwater.svg)
+**Second launch.**
 
 | Time | Phase | Services saved | Lookups ended, failed | Median machine: CPU, datagrams sent/s | Machines over 250 ms late |
 |---|---|---|---|---|---|
@@ -42,7 +43,7 @@ the others. They stayed saturated after the first publishes ended, and 7% of the
 that those services' retries kept their replicas saturated, but did not trace it. A setup of 160 s was too short.
 Whether a longer one would carry the lookups is unknown. Up to 7 machines also had faulty links.
 
-## Smaller runs afterwards
+### Smaller runs afterwards
 
 Commit 71eaf97, with a key rate of 400. None passed.
 
@@ -72,7 +73,7 @@ replaced, because the checker needs its history.
 **Power loss.** 70% of the services had retired, so that republishing could not hide a loss. Lookups failed for about
 60 s after the restart, and none in the remaining 200 s. Before the changes below there was no recovery within 70 s.
 
-## Rehearsals
+### Rehearsals
 
 | Machines | Change or test | Result |
 |---|---|---|
@@ -87,7 +88,7 @@ replaced, because the checker needs its history.
 
 No checked run violated promise 2, promise 4, anonymity or confirmed reads.
 
-## What we changed
+### What we changed
 
 | Change | Gain by itself |
 |---|---|
@@ -112,7 +113,61 @@ Our wrong guess was that 130 µs a datagram would leave a machine mostly idle. A
 busy, and a slow one over 90%. Next we would budget retransmissions and store retries by the peer's silence instead of
 by local lag, and count datagrams by type in a saturated run, which no run here did.
 
-## Random scenarios
+## Second round: with control of processor overload
 
-`scenario explore` ran seeds 1 to 10,000 on 4d61f82 in under 3 minutes on 128 cores. 565 failed, all on promise 1: 437
-even splits, 121 mass outages and 7 others.
+[processor-overload.md](processor-overload.md) has the changes and what each gained in the simulator.
+
+### The floor
+
+A C loop that only sends and receives our 1,400 datagrams a second kept the median of 20 machines about 28% busy with 1 ms
+ticks, and about 20% with 10 ms. Polling only at the tick, or another scheduling class, changed nothing beyond the noise. The
+routers' 40 lookups cost 15% more. So a median under 30% is out of reach on these machines. At saturation a fifth to a quarter
+of the core is stolen time, so a machine that is 52% busy has room for only about 1.5 times its load.
+
+`-XX:CompileThresholdScaling=0.2` gave the JVM 15 to 20% of the core instead of 17 to 24%, on five machines each. Default
+inlining made C2 take 15 to 21% right after the warmup, against 3 to 8%.
+
+### Rehearsals
+
+| Machines | Code | Scenario | Result |
+|---|---|---|---|
+| 100 | Relays shed, retries are budgeted (9e869e3) | Sybils and rotation, key rate 100 | 5,700 lookups failed in the 20 s after the two arrivals of Sybils, and none later. |
+| 100 | The same | Sybils, key rate 300 | None failed. C2 took 10 to 15% of every core at each arrival: new code paths deoptimize all hosts at once. That is probably why fresh Sybils had started an overload. |
+| 300 | b8c20a3 | Sybils and rotation | None failed until aged Sybils took rank 2. Its seniors then got 7,000 queries a second, 22 per lookup, and a 4 MiB socket buffer made every reply too late. 13,283 of 1,561,826 failed; 4,953 violations of promise 1. |
+| 300 | Hot keys stay on proxies, no link acknowledgments under lag, a 512 KiB buffer, C2 at a lower priority | Sybils, and a further 1.5% of lookups on rank 2 | None of 840,000 failed, by the hosts' progress lines. The changes were not measured separately. |
+| 100 | 6d48a4c | Faults from outside | See below. |
+
+The last run had a power loss, a pause, a two-way and a one-way partition of 5 machines, a slow disk, clock steps of 15 s, and
+80 ms with 1.5% loss between two sites. They caused no violation. Two cold starts did:
+
+- A machine that was replaced by an empty one failed 159 of its own lookups. One core had to warm up a JVM, join 20 routers and
+  republish 150 services at once.
+- When all 100 lost power, no record was lost in 10,337,691 checks of acknowledgements. But 114,000 lookups failed in the 70 s
+  that remained, and the replicas of the top key stayed saturated. The run had 64,514 violations of promise 1 and 16 of
+  promise 3. A later change for that key has only unit tests.
+
+The same faults on 20 machines gave the same picture. That report is unusable for promise 1, because the checker then ignored
+declared partitions.
+
+### 1,000 one-core machines
+
+Commit 7044562, a setup of 200 s, and the settings of the clean rehearsal. 17 to 28 machines lacked links to some of their peers
+throughout. Replacing them one by one would have taken longer than the run.
+
+| 15 s until | Phase | Lookups ended, failed | Median machine: CPU, datagrams sent/s |
+|---|---|---|---|
+| 195 s | all 150,000 services saved, no publish failed | | 45%, 482 |
+| 240 s | warmup | 265,688, 33 | 75%, 1,263 |
+| 270 s | measured part begins | 586,794, 152,582 | 99%, 2,213 |
+| 315 s | | 580,668, 123,924 | 98%, 2,542 |
+| 345 s | | 561,317, 226,044 | 99%, 3,006 |
+
+We stopped it at about 390 s, when over 60% failed, and checked no history. Two things differed from 300 machines:
+
+- **A datagram cost more.** The same 1,260 a second took 75% of the core instead of 55%.
+- **Idle traffic was three times as high,** 480 datagrams a second instead of 150. We simulated 2,500 floodfills of which 2.5% lack
+  15% of their links. Traffic doubled from 100 s on, when the removal timeout made rosters differ. Under saturation it also began to
+  grow after about 60 s. So we suspect that disagreement about members feeds overload through roster downloads. That is not traced
+  further, and not fixed.
+
+Our wrong guess was that a clean run on 300 machines would carry over.
