@@ -1,6 +1,7 @@
 # CPU per lookup: the baseline, the profile, and a missed target
 
-The target for `i2pd-parity.toml` was 1.0 ms of CPU per lookup. We measure 2.2 ms, and i2pd 2.9 ms.
+The target for `i2pd-parity.toml` was 1.0 ms of CPU per lookup. We measure 1.6 ms, down from 2.2, and i2pd 2.9 ms.
+The gains are under "A faster X25519" below and in [event-loop.md](event-loop.md).
 
 ## The baseline
 
@@ -53,3 +54,53 @@ Fewer loops save wake-ups and cost latency. Only removing key agreements changes
 makes lookups linkable or lengthens the tail ([lookup-options.md](lookup-options.md)). Single-use tickets do not help, since
 the floodfill that issues a ticket can link it. Precomputed tables for the floodfills' static keys, or a vectorized X25519,
 would help, but none of the libraries that we evaluated offers them, and we write no primitive.
+
+## A faster X25519
+
+We guessed that the gap between 32 and 52 µs was key import around the native call. It is not: the profile has the time inside
+the library, and one loop ranges from 32 to 46 µs with the machine's load, presumably through shared physical cores.
+
+Best and median of 17 interleaved windows of 30 ms on a loaded machine, in µs, with the import of the peer's key:
+
+| Library | Agreement, series 1 | Series 2 | Key generation | Ed25519 verification |
+|---|---|---|---|---|
+| Conscrypt (BoringSSL), used before | 32, 46 | 29, 37 | 14, 19 | |
+| libsodium 1.0.18 through JNA | | 39, 43 | | |
+| Bouncy Castle | | 74, 97 | | 88, 100 |
+| **AWS-LC, in ACCP 2.5.0** | 24, 29 | 23, 30 | 8, 10 | 49, 68 with the key check |
+
+Bouncy Castle's LTS jar has no native class for Curve25519. ACCP's source has a public X25519 after 2.5.0, but we could not get
+version 2.6.0 as an artifact. So `AwsLc` calls ACCP's private JNI methods, only on exactly that version, and a test fails if
+it does not load. Move to the public API once that is possible. The first version found methods by name alone, and picked the wrong
+overload in some runs. Conscrypt's X25519 was removed to keep two engines, which makes macOS and Windows slower.
+
+ChaCha20 now comes from Conscrypt: 1.4 instead of 4.9 µs to seal 700 bytes. Random numbers are drawn in blocks, since each
+`nextLong` of the DRBG took 1.0 µs. On the scenario these changes were measured only together: 2,288 to 2,005 µs.
+
+## What else we tried
+
+Pairs of simultaneous runs on the two halves of 32 cores, with wake-up moderation; µs per lookup. The same settings give 1,623 to
+1,715, so gaps under 5% mean little. The first three variants are in commit `f32af31`.
+
+| Variant | Without | With | Kept |
+|---|---|---|---|
+| 4 instead of 16 slots per `recvmmsg` | 1,690 | 1,678 | no |
+| At least 4 ms between commits | 1,729 | 1,731 | no |
+| The loops' ticks staggered | 1,715 | 1,743 | no |
+| `-XX:-TieredCompilation` | 1,648; 1,665 | 1,565; 1,616 | no: it would tune only the testbed's JVM |
+| G1; the parallel collector; JDK 25 (not paired) | | 1,647; 1,678; 1,676 | no |
+
+The compiler, the collector and SQLite were suspects, but together take 4%. The loops take 80% in user mode and 16% in the
+kernel. In a profile at a fifth of the rate, Curve25519 has 36%, SHA-256 5%, ChaCha20 4% and Netty 7%, and the rest is flat.
+The final figures are in [the manual](../docs/performance.md): 1.8 times better than i2pd, not the 2 that we aimed for.
+
+On 20 cores, 9,000 lookups a second had a p99 of 28 ms and 10,500 of 48 ms. 12,000 exceed the cores, and 39% failed.
+
+## One process per router
+
+With 128 JVMs the same work takes 4.3 ms at 5,000 lookups a second and 5.7 ms at 2,000. At 5,000, 3.0 ms of that is the loops'
+user time, 0.8 ms the kernel's and 0.6 ms the compiler's, after 4 minutes. We suspect cold caches, since each JVM has its own
+compiled code whereas i2pd's processes share theirs, and did not confirm that. C1 alone overloaded 16 cores just as C2 did.
+`-XX:CompileThresholdScaling=0.2` gave 5.1 instead of 5.7 ms, but raised a floodfill's resident memory to 143 MiB on JDK 25.
+In one further round the host withheld much of the CPU time: 2,000 a second had a p99 of 1.7 s and 2 violations of promise 1,
+and at 3,500 22% failed.

@@ -40,3 +40,21 @@ among routers would halve the cost, but a scenario would no longer run the deplo
 
 Netty reads one batch per socket in each pass over the ready sockets. That would cap a hot floodfill among thousands of
 sockets, so a read is repeated while its batch comes back full.
+
+## Wake-up moderation
+
+Saturated loops took a quarter less CPU time per lookup than half-idle ones, which sleep and are woken for nearly every datagram.
+`i2pd-parity.toml` on 16 cores; the tick is a property in commit `f32af31`:
+
+| Option | CPU per lookup, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| 16 loops that wait on their sockets | 1,971 | 3.1 | 10.9 |
+| 12 loops | 1,836 | 3.9 | 16.5 |
+| 10 loops, on a busy host | 1,739 | 8.4 | 37.8 |
+| A busy loop sleeps until the next 0.5 ms, on a busy host | 1,833 | 7.0 | 25.6 |
+| **Until the next 1 ms (chosen)** | 1,588 | 5.8 | 11.6 |
+| The same on a second machine | 1,731 | 6.3 | 16.7 |
+| Until the next 2 ms, on the second machine | 1,665 | 10.4 | 20.7 |
+
+One millisecond coincides with the timers, so one wake-up serves both. It costs 2.7 ms of the median on loopback, and nothing
+visible on realistic links. A loop with under one event per millisecond is not affected.

@@ -65,6 +65,9 @@ its real share. It relays no tunnels. No query or store failed.
 The launcher then had `-Xms16m -Xmn8m`. `smaps` puts nearly all of the growth in the Java heap, probably promoted garbage that
 awaits a full collection. These runs are too short to show a steady state.
 
+With native Ed25519 and ChaCha20 we measured 118 and 125 MiB on JDK 17 and 25 after 9 minutes, and on the later
+commit `0b3ea16` 122 and 129 MiB after 10. JDK 25 still misses the target.
+
 In the first version no peer was started. The floodfill could not catch up and refused every query with `NOT_READY`, while
 its status said healthy: the status reports a catch-up only until each peer has been tried once.
 

@@ -64,8 +64,20 @@ to limit. The same surge at 600 routers fails nothing, and could not rank the la
 
 A signal from the host's event loop was rejected: the loop reads at most 256 datagrams a turn, so its timers stay punctual with
 a full socket buffer. Instead the core yields after 64 key agreements and queues the rest. That kept 92% at 3x and 77% at 10x of
-11,910 queries/s, on a loaded machine. Each shed query costs about 2 microseconds to receive. A socket filter that drops queries in
-the kernel might close the gap, and was not tried. A first run on a core that other processes shared got 55% of it, and 2,700/s.
+11,910 queries/s, on a loaded machine. Each shed query costs about 2 microseconds to receive.
+A first run on a core that other processes shared got 55% of it, and 2,700/s.
+
+Keeping 90% at 10x would leave 0.5 microseconds per shed query, so the kernel has to drop them. Bounding the time spent on reading
+would do that, but would drop pulls, probes and cells in the same proportion, so it was not built. A socket filter drops only
+datagrams of a lookup's length, with a probability per queue, which keeps the fairness between sources.
+
+| Share of the peak | 3x | 10x |
+|---|---|---|
+| With the faster X25519 and no filter | 94% | 65% |
+| With the filter, 3 runs | 92 to 100% | 91 to 99% |
+
+The first row was meant to have the filter, but a transport decorator did not pass it on; a test now covers that. A flood of
+queries of another length is not filtered. The filter halves the rate of `BUSY`, from 3,700 a second.
 
 ## Proof of work
 
