@@ -91,6 +91,7 @@ Most of those 34 had the causes in [interruptions](interruptions.md); the rest w
 | `baea4e6` | About 3,000 from 40,001, never run before | None |
 | `8348d59` | The first 4,500 | 1926, 1942 |
 | `733c3ce` | The 1,376 mass outages and hostile replicas from 4,500 to 10,000 | 8303 |
+| `38a11b0` | 1 to 10,000 | 8303 |
 
 | Seed | Cause | State |
 |---|---|---|
