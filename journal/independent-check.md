@@ -56,6 +56,23 @@ Commit `4766113`, with `--seed 3 --jobs 3`, in 7 minutes. It was run once, and a
 | `removal` | 1,796 | 47,662 | 42,472 | 0 | 58,508 | 207,837 |
 | `overload` | 1,219 | 46,768 | 34,084 | 913 | 4,020 | 40,050 |
 
+## The run after the last tunnel fixes
+
+Retries and fallback builds changed after that run (`b64b95f`, `733c3ce`), so a model that wrote none of the code repeated it
+on `c9e4cbd`, with `--jobs 3` and the default seed 1. It ran once, under `nice -n -10` at load averages of 27 to 101, and all
+12 checks had **0 violations** in each schedule.
+
+| Schedule | Saves | Service lookups | Inside promise 1's precondition | `BUSY` or `UNAVAILABLE`, all outside it | Promise 3 cases | Promise 4 cases |
+|---|---|---|---|---|---|---|
+| `kills` | 1,375 | 23,113 | 20,715 | 4 | 17,986 | 65,632 |
+| `restores` | 1,225 | 22,574 | 17,992 | 8 | 24,791 | 131,511 |
+| `partitions` | 1,321 | 21,290 | 17,300 | 120 | 24,087 | 78,054 |
+| `removal` | 1,984 | 51,353 | 43,997 | 0 | 56,764 | 197,484 |
+| `overload` | 1,239 | 53,653 | 39,956 | 1,288 | 5,293 | 41,967 |
+
+The lookups include 579 in `kills` and 2,871 in `restores` that got no reply from the reader's API, also outside the
+precondition; both schedules kill readers.
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |
