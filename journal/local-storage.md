@@ -25,3 +25,12 @@ state changed every few milliseconds. Errors are now logged at most once a minut
 
 `Storage.delete` reports no outcome, so unregistering a service first writes an empty value and waits for that. Otherwise a
 crash could bring back a service that its owner had been told was withdrawn.
+
+## The native library
+
+The driver unpacks SQLite into the shared temporary directory, and at each start deletes the copies that have no lock file. CI
+failed once because that cleanup raced with another router's exit and logged a stack trace. Every killed router had also left 1 MB
+there; we had worked around that for the devnet alone.
+
+Unpacking into the data directory fails where it is mounted `noexec`, and silencing the logger keeps the leak. So each process
+loads the library from a directory of its own, and deletes it at once.

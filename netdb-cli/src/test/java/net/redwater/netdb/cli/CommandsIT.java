@@ -5,6 +5,7 @@ import static net.redwater.netdb.cli.NetdbProcess.runJsonCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import net.redwater.netdb.cli.api.ServiceRecordOptions;
 import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,30 @@ final class CommandsIT {
                         .assertExitCode(0)
                         .stdout())
                 .contains("FOUND", floodfill.udp());
+    }
+
+    /** Unpacked native libraries would outlast a SIGKILL, and race with the cleanup of other processes. */
+    @Test
+    void runningRouterKeepsNoTemporaryFiles(@TempDir Path dataDirectory, @TempDir Path temporaryDirectory)
+            throws Exception {
+        Endpoint endpoint = LoopbackPorts.findFreeEndpoints(1).get(0);
+        try (NetdbProcess router = NetdbProcess.startWithJavaOptions(
+                "-Djava.io.tmpdir=" + temporaryDirectory,
+                "join",
+                "--data-dir",
+                dataDirectory,
+                "--network",
+                reader.resolve("network.toml"),
+                "--udp-listen",
+                endpoint,
+                "--api-listen",
+                endpoint)) {
+            router.waitUntil(
+                    "the router has started",
+                    () -> Files.readString(router.stderrFile()).contains("HTTP API"));
+
+            assertThat(temporaryDirectory).isEmptyDirectory();
+        }
     }
 
     @Test

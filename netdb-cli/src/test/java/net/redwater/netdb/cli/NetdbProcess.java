@@ -19,6 +19,10 @@ record NetdbProcess(Process process, Path stdoutFile, Path stderrFile) implement
     private static final long POLL_INTERVAL_MILLIS = 100;
 
     static NetdbProcess start(Object... arguments) throws IOException {
+        return startWithJavaOptions("", arguments);
+    }
+
+    static NetdbProcess startWithJavaOptions(String javaOptions, Object... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(System.getProperty("netdb.launcher")));
         Stream.of(arguments).map(Object::toString).forEach(command::add);
         Path stdoutFile = Files.createTempFile("netdb-", ".stdout");
@@ -26,7 +30,7 @@ record NetdbProcess(Process process, Path stdoutFile, Path stderrFile) implement
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectOutput(stdoutFile.toFile()).redirectError(stderrFile.toFile());
         // Routers that run for seconds use less CPU time without the optimizing compiler.
-        builder.environment().put("NETDB_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+        builder.environment().put("NETDB_JAVA_OPTS", "-XX:TieredStopAtLevel=1 " + javaOptions);
         return new NetdbProcess(builder.start(), stdoutFile, stderrFile);
     }
 

@@ -25,9 +25,6 @@ public record RouterProcess(Path dataDirectory, RecordKey key, ApiClient api, Pr
     private static final String LOG_FILE = "router.log";
     private static final String JAVA_OPTIONS_VARIABLE = "NETDB_JAVA_OPTS";
 
-    /** SQLite unpacks its native library, which a killed process would leave in the system's temporary directory. */
-    private static final String NATIVE_LIBRARY_DIRECTORY_OPTION = "-Dorg.sqlite.tmpdir=.";
-
     /** Starts the router through the launcher script, which owns the JVM options, and adds {@code javaOptions}. */
     static RouterProcess start(Path dataDirectory, List<String> javaOptions) throws IOException {
 
@@ -37,14 +34,13 @@ public record RouterProcess(Path dataDirectory, RecordKey key, ApiClient api, Pr
                         "--data-dir",
                         dataDirectory.toString(),
                         RouterCommand.STOP_ON_EOF_OPTION)
-                .directory(dataDirectory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(
                         Redirect.appendTo(dataDirectory.resolve(LOG_FILE).toFile()));
         builder.environment()
                 .merge(
                         JAVA_OPTIONS_VARIABLE,
-                        NATIVE_LIBRARY_DIRECTORY_OPTION + " " + String.join(" ", javaOptions),
+                        String.join(" ", javaOptions),
                         (inherited, added) -> added + " " + inherited);
         return new RouterProcess(
                 dataDirectory,

@@ -23,6 +23,7 @@ final class SqliteSchema {
 
     /** Opens a connection whose commits return only after an fsync. */
     static Connection openConnection(Path file) throws SQLException {
+        SqliteNativeLibrary.ensureLoaded();
         SQLiteConfig config = new SQLiteConfig();
         config.setJournalMode(SQLiteConfig.JournalMode.WAL);
         config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
