@@ -12,10 +12,10 @@ import java.util.Locale;
 import java.util.Map;
 import net.redwater.netdb.cli.RunningDevnet.Member;
 import net.redwater.netdb.cli.api.ServiceRecordOptions;
-import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -108,7 +108,7 @@ final class CommandsIT {
     @Test
     void runningRouterKeepsNoTemporaryFiles(@TempDir Path dataDirectory, @TempDir Path temporaryDirectory)
             throws Exception {
-        Endpoint endpoint = LoopbackPorts.findFreeEndpoints(1).get(0);
+        Endpoint endpoint = LoopbackPorts.reserveEndpoint();
         try (NetdbProcess router = NetdbProcess.startWithJavaOptions(
                 "-Djava.io.tmpdir=" + temporaryDirectory,
                 "join",
@@ -152,7 +152,7 @@ final class CommandsIT {
                         conflictingOption,
                         usedEndpoint,
                         otherOption,
-                        LoopbackPorts.findFreeEndpoints(1).get(0))
+                        LoopbackPorts.reserveEndpoint())
                 .assertBadInput(usedEndpoint, "in use");
     }
 }

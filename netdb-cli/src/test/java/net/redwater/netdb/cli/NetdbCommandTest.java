@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.cli.api.ResultPrinter;
-import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.router.config.ContactText;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,12 +114,7 @@ final class NetdbCommandTest {
 
     @Test
     void stoppedRouterIsUnavailable() throws IOException {
-        runCommand(
-                        "init",
-                        "--data-dir",
-                        directory,
-                        "--api-listen",
-                        LoopbackPorts.findFreeEndpoints(1).get(0))
+        runCommand("init", "--data-dir", directory, "--api-listen", LoopbackPorts.reserveEndpoint())
                 .assertExitCode(0);
 
         CommandResult result = runCommand("lookup", "--json", "--data-dir", directory, TestService.GATEWAY)

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,19 +32,19 @@ final class NetworkFoundingIT {
 
     @Test
     void volunteerJoinsWithOneCommandAndStartsProbation() throws Exception {
-        List<Endpoint> endpoints = LoopbackPorts.findFreeEndpoints(FOUNDER_COUNT + 1);
         Path networkFile = directory.resolve("network.toml");
         List<Object> createNetwork = new ArrayList<>(
                 List.of("create-network", "--no-address-prefix-rules", "--out", networkFile, "--founder"));
         for (int index = 0; index < FOUNDER_COUNT; index++) {
+            Endpoint endpoint = LoopbackPorts.reserveEndpoint();
             createNetwork.add(runJsonCommand(
                             "init",
                             "--data-dir",
                             getFounderDirectory(index),
                             "--udp-listen",
-                            endpoints.get(index),
+                            endpoint,
                             "--api-listen",
-                            endpoints.get(index))
+                            endpoint)
                     .get("contact")
                     .asText());
         }
@@ -57,6 +57,7 @@ final class NetworkFoundingIT {
         }
 
         Path volunteerDirectory = directory.resolve("volunteer");
+        Endpoint volunteerEndpoint = LoopbackPorts.reserveEndpoint();
         NetdbProcess volunteer = NetdbProcess.start(
                 "join",
                 "--data-dir",
@@ -66,9 +67,9 @@ final class NetworkFoundingIT {
                 "--floodfill",
                 "on",
                 "--udp-listen",
-                endpoints.get(FOUNDER_COUNT),
+                volunteerEndpoint,
                 "--api-listen",
-                endpoints.get(FOUNDER_COUNT));
+                volunteerEndpoint);
         routers.add(volunteer);
         volunteer.waitUntilHealthy(volunteerDirectory);
         TestService service = TestService.create(directory);

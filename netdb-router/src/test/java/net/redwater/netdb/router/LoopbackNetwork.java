@@ -1,8 +1,6 @@
 package net.redwater.netdb.router;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +22,7 @@ import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.EndpointText;
 import net.redwater.netdb.router.config.NetworkFile;
 import net.redwater.netdb.router.config.RouterConfig;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 
 /** A small network of real routers in this process, each with its own loopback socket and data directory. */
 public final class LoopbackNetwork implements AutoCloseable {
@@ -44,11 +43,9 @@ public final class LoopbackNetwork implements AutoCloseable {
         this.directory = directory;
         anyPort = EndpointText.parse(host + ":0");
         List<Contact> founders = new ArrayList<>();
-        List<DatagramSocket> portReservations = new ArrayList<>();
         for (int index = 0; index < FOUNDER_COUNT; index++) {
-            portReservations.add(new DatagramSocket(anyPort.toSocketAddress()));
-            Endpoint endpoint =
-                    Endpoint.of((InetSocketAddress) portReservations.get(index).getLocalSocketAddress());
+            Endpoint endpoint = EndpointText.parse(
+                    host + ":" + LoopbackPorts.reserveEndpoint().port());
             founders.add(Contact.of(
                     initializeDirectory("founder" + index, endpoint, FloodfillMode.ON)
                             .loadIdentity(),
@@ -64,7 +61,6 @@ public final class LoopbackNetwork implements AutoCloseable {
                         .toList(),
                 founders);
         for (int index = 0; index < FOUNDER_COUNT; index++) {
-            portReservations.get(index).close();
             startRouter("founder" + index);
         }
         waitUntil(

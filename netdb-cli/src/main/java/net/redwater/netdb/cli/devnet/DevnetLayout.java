@@ -16,6 +16,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.NetworkFile;
 import net.redwater.netdb.router.config.RouterConfig;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 
 /**
  * The files of a local network: {@code DIR/network.toml}, and a data directory {@code DIR/router-N} for each router.
@@ -58,13 +59,13 @@ public record DevnetLayout(Path directory, int floodfillCount, int routerCount) 
             throw new IllegalArgumentException(
                     "--dir " + directory + " contains an incomplete devnet; delete it or use another directory");
         }
-        List<Endpoint> endpoints = LoopbackPorts.findFreeEndpoints(routerCount);
         List<Contact> founders = new ArrayList<>();
         for (int index = 0; index < routerCount; index++) {
+            Endpoint endpoint = LoopbackPorts.reserveEndpoint();
             DataDirectory dataDirectory = new DataDirectory(getDataDirectory(index));
-            dataDirectory.initialize(createConfig(endpoints.get(index), index < floodfillCount));
+            dataDirectory.initialize(createConfig(endpoint, index < floodfillCount));
             if (index < floodfillCount) {
-                founders.add(Contact.of(dataDirectory.loadIdentity(), endpoints.get(index)));
+                founders.add(Contact.of(dataDirectory.loadIdentity(), endpoint));
             }
         }
         NetworkFile.write(networkFile, options.createNetwork(founders, false));

@@ -16,7 +16,6 @@ import net.redwater.netdb.cli.common.ShutdownScope;
 import net.redwater.netdb.cli.common.TemporaryDirectory;
 import net.redwater.netdb.cli.devnet.Devnet;
 import net.redwater.netdb.cli.devnet.DevnetLayout;
-import net.redwater.netdb.cli.devnet.LoopbackPorts;
 import net.redwater.netdb.cli.devnet.ReadinessProbe;
 import net.redwater.netdb.cli.devnet.RouterProcess;
 import net.redwater.netdb.cli.router.NetworkOptions;
@@ -27,6 +26,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.NetworkFile;
 import net.redwater.netdb.router.runtime.EventLoops;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 import net.redwater.netdb.testbed.benchmark.PassivePeers;
@@ -71,7 +71,7 @@ final class ScenarioBenchmarkMemoryCommand implements Callable<Integer> {
             PassivePeers peers = new PassivePeers(loop, database, FLOODFILL_COUNT - 1);
 
             DataDirectory dataDirectory = new DataDirectory(directory);
-            Endpoint endpoint = LoopbackPorts.findFreeEndpoints(1).get(0);
+            Endpoint endpoint = LoopbackPorts.reserveEndpoint();
             dataDirectory.initialize(DevnetLayout.createConfig(endpoint, true));
             Contact floodfill = Contact.of(dataDirectory.loadIdentity(), endpoint);
             List<Contact> founders = new ArrayList<>(peers.getContacts().subList(0, PEER_FOUNDER_COUNT));
