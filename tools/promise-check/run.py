@@ -17,6 +17,7 @@ from schedules import SCHEDULES
 
 # The PID namespace ends every router when the run ends.
 ISOLATE = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc".split()
+RECORDER = [sys.executable, str(Path(__file__).with_name("record_run.py"))]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,11 +43,10 @@ def main() -> int:
     # A copy, so that restarted routers run the same code whatever is edited meanwhile.
     jar = directory / "netdb.jar"
     shutil.copy(arguments.jar or REPOSITORY / "target/launcher/netdb.jar", jar)
-    recorder = [*ISOLATE, sys.executable, Path(__file__).with_name("record_run.py")]
 
     def record_schedule(name: str) -> int:
         return subprocess.call(
-            [*recorder, directory / name, jar, name, str(arguments.seed)]
+            [*ISOLATE, *RECORDER, directory / name, jar, name, str(arguments.seed)]
         )
 
     failed = []

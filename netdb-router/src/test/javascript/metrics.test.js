@@ -24,6 +24,11 @@ test('promtool accepts the alert rules and their unit test', () => {
 
 test('every metric in the alert rules and the documentation is exported', async () => {
   const exportedNames = new Set((await fetchText('/metrics')).match(/netdb_\w+/g));
-  const usedNames = [ALERT_RULES, 'docs/monitoring.md'].flatMap((file) => readFileSync(file, 'utf8').match(/netdb_\w+/g));
-  assert.deepEqual(usedNames.filter((name) => !exportedNames.has(name)), []);
+  const usedNames = [ALERT_RULES, 'docs/monitoring.md'].flatMap((file) =>
+    readFileSync(file, 'utf8').match(/netdb_\w+/g),
+  );
+  assert.deepEqual(
+    usedNames.filter((name) => !exportedNames.has(name)),
+    [],
+  );
 });

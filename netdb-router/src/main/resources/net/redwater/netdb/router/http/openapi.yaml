@@ -5,7 +5,7 @@ info:
   description: >-
     Publishes and looks up records through one router. Every request needs a Host header that is localhost,
     a loopback address or the server's IP address. Responses may gain fields in later releases.
-  license: {name: MIT, identifier: MIT}
+  license: { name: MIT, identifier: MIT }
 servers:
   - url: http://127.0.0.1:7651
 security:
@@ -21,43 +21,43 @@ paths:
         - name: client
           in: query
           description: The client identity, created on first use. Identities share no tunnel and no state.
-          schema: {$ref: "#/components/schemas/ClientName"}
+          schema: { $ref: "#/components/schemas/ClientName" }
       responses:
-        "200": {$ref: "#/components/responses/Success"}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "404": {$ref: "#/components/responses/NotFound"}
-        "429": {$ref: "#/components/responses/Busy"}
-        "503": {$ref: "#/components/responses/Unavailable"}
+        "200": { $ref: "#/components/responses/Success" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/records:
     post:
       operationId: publishRecord
       summary: Publish one version of a service's record. The router does not store the key.
-      requestBody: {$ref: "#/components/requestBodies/Publish"}
+      requestBody: { $ref: "#/components/requestBodies/Publish" }
       responses:
-        "200": {$ref: "#/components/responses/Success"}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "413": {$ref: "#/components/responses/BodyTooLarge"}
-        "429": {$ref: "#/components/responses/Busy"}
-        "503": {$ref: "#/components/responses/Unavailable"}
+        "200": { $ref: "#/components/responses/Success" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/publications:
     post:
       operationId: streamPublication
       summary: Publish and republish a service for as long as this connection stays open.
-      requestBody: {$ref: "#/components/requestBodies/Publish"}
+      requestBody: { $ref: "#/components/requestBodies/Publish" }
       responses:
         "200":
           description: An endless stream with one Result per line, one for each publish attempt.
           content:
             application/x-ndjson:
-              schema: {$ref: "#/components/schemas/Result"}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "413": {$ref: "#/components/responses/BodyTooLarge"}
+              schema: { $ref: "#/components/schemas/Result" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
   /v1/services:
     post:
       operationId: registerService
@@ -65,15 +65,15 @@ paths:
       description: >-
         The router stores the key and republishes the record, also after restarts. The response is the result of
         the first publish. If the network is busy or unavailable, the service stays registered and the router retries.
-      requestBody: {$ref: "#/components/requestBodies/Publish"}
+      requestBody: { $ref: "#/components/requestBodies/Publish" }
       responses:
-        "200": {$ref: "#/components/responses/Success"}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "413": {$ref: "#/components/responses/BodyTooLarge"}
-        "429": {$ref: "#/components/responses/Busy"}
-        "503": {$ref: "#/components/responses/Unavailable"}
+        "200": { $ref: "#/components/responses/Success" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
     get:
       operationId: listServices
       summary: List the registered services.
@@ -86,23 +86,23 @@ paths:
                 type: object
                 required: [services]
                 properties:
-                  services: {type: array, items: {$ref: "#/components/schemas/RegisteredService"}}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
+                  services: { type: array, items: { $ref: "#/components/schemas/RegisteredService" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
   /v1/services/{address}:
     delete:
       operationId: withdrawService
       summary: Unregister a service and publish its withdrawal. Once that is saved, lookups return NOT_FOUND.
       parameters:
-        - {name: address, in: path, required: true, schema: {$ref: "#/components/schemas/Address"}}
+        - { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
       responses:
-        "200": {$ref: "#/components/responses/Success"}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "404": {$ref: "#/components/responses/NotFound"}
-        "429": {$ref: "#/components/responses/Busy"}
-        "503": {$ref: "#/components/responses/Unavailable"}
+        "200": { $ref: "#/components/responses/Success" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/replicas/{target}:
     get:
       operationId: listReplicas
@@ -118,31 +118,31 @@ paths:
                 type: object
                 required: [closest, senior]
                 properties:
-                  closest: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/RouterKey"}}
-                  senior: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/RouterKey"}}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
+                  closest: { type: array, maxItems: 8, items: { $ref: "#/components/schemas/RouterKey" } }
+                  senior: { type: array, maxItems: 8, items: { $ref: "#/components/schemas/RouterKey" } }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
   /v1/clients:
     get:
       operationId: listClients
       summary: List the open client identities.
       responses:
-        "200": {$ref: "#/components/responses/Clients"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
+        "200": { $ref: "#/components/responses/Clients" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
   /v1/clients/{name}:
     delete:
       operationId: closeClient
       summary: Close an identity's tunnels. It still remembers the versions that it has seen.
       parameters:
-        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/ClientName"}}
+        - { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/ClientName" } }
       responses:
-        "200": {$ref: "#/components/responses/Clients"}
-        "400": {$ref: "#/components/responses/BadInput"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "404": {$ref: "#/components/responses/NotFound"}
+        "200": { $ref: "#/components/responses/Clients" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "404": { $ref: "#/components/responses/NotFound" }
   /v1/status:
     get:
       operationId: getStatus
@@ -152,18 +152,18 @@ paths:
           description: The status, also of a router that is not healthy.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Status"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
+              schema: { $ref: "#/components/schemas/Status" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
   /health:
     get:
       operationId: getHealth
       summary: 200 once lookups work and, on a floodfill, it has caught up; otherwise 503.
       security: []
       responses:
-        "200": {$ref: "#/components/responses/Health"}
-        "403": {$ref: "#/components/responses/ForeignHost"}
-        "503": {$ref: "#/components/responses/Health"}
+        "200": { $ref: "#/components/responses/Health" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "503": { $ref: "#/components/responses/Health" }
   /metrics:
     get:
       operationId: getMetrics
@@ -174,12 +174,12 @@ paths:
           description: Prometheus text format.
           content:
             text/plain:
-              schema: {type: string}
-        "403": {$ref: "#/components/responses/ForeignHost"}
+              schema: { type: string }
+        "403": { $ref: "#/components/responses/ForeignHost" }
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The contents of api.token in the router's data directory.}
+    token: { type: http, scheme: bearer, description: The contents of api.token in the router's data directory. }
 
   parameters:
     Target:
@@ -187,42 +187,42 @@ components:
       in: path
       required: true
       description: A service address or a router key. Letter case and surrounding spaces are ignored.
-      schema: {type: string}
+      schema: { type: string }
 
   requestBodies:
     Publish:
       required: true
       content:
         application/json:
-          schema: {$ref: "#/components/schemas/PublishRequest"}
+          schema: { $ref: "#/components/schemas/PublishRequest" }
 
   responses:
     Success:
       description: FOUND or SAVED.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     BadInput:
       description: REJECTED. The message names the invalid parameter.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Unauthorized:
       description: The token is missing or wrong.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     ForeignHost:
       description: The Host header is missing or names another host.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     NotFound:
       description: There is no such record, registered service or open client identity.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     BodyTooLarge:
       description: The request body exceeds 32 KiB.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Busy:
       description: BUSY. The router or the floodfills are overloaded.
       headers:
-        Retry-After: {description: Seconds to wait., required: true, schema: {type: integer}}
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        Retry-After: { description: Seconds to wait., required: true, schema: { type: integer } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Unavailable:
       description: UNAVAILABLE. There is no tunnel, or too few floodfills answered. The record may exist.
-      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+      content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Clients:
       description: The identities that are open.
       content:
@@ -231,7 +231,7 @@ components:
             type: object
             required: [clients]
             properties:
-              clients: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/ClientName"}}
+              clients: { type: array, maxItems: 32, items: { $ref: "#/components/schemas/ClientName" } }
     Health:
       description: Whether the router is healthy, and if not, why.
       content:
@@ -240,99 +240,111 @@ components:
             type: object
             required: [healthy, problems]
             properties:
-              healthy: {type: boolean}
-              problems: {type: array, items: {type: string}}
+              healthy: { type: boolean }
+              problems: { type: array, items: { type: string } }
 
   schemas:
-    RouterKey: {type: string, pattern: "^[0-9a-f]{64}$"}
-    Address: {type: string, pattern: "^rwsa[a-z2-7]{84}$"}
-    ClientName: {type: string, pattern: "^[A-Za-z0-9_-]{1,32}$"}
+    RouterKey: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Address: { type: string, pattern: "^rwsa[a-z2-7]{84}$" }
+    ClientName: { type: string, pattern: "^[A-Za-z0-9_-]{1,32}$" }
     Options:
       description: Data for the application. The whole signed record is at most 4,096 bytes.
       type: object
-      additionalProperties: {type: string}
+      additionalProperties: { type: string }
     EntryPoint:
       type: object
       required: [gateway, tunnel_id]
       properties:
-        gateway: {$ref: "#/components/schemas/RouterKey"}
-        tunnel_id: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+        gateway: { $ref: "#/components/schemas/RouterKey" }
+        tunnel_id: { type: integer, format: int64, minimum: 0, maximum: 4294967295 }
         expires_at:
           description: If absent or null, the entry point lasts as long as its record. Always set in a lookup's result.
           type: [string, "null"]
           format: date-time
-    EntryPoints: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/EntryPoint"}}
+    EntryPoints: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/EntryPoint" } }
     PublishRequest:
       type: object
       required: [key, entry_points]
       additionalProperties: false
       properties:
-        key: {type: string, description: The contents of the file that "netdb keygen" wrote.}
-        entry_points: {$ref: "#/components/schemas/EntryPoints"}
-        options: {$ref: "#/components/schemas/Options"}
+        key: { type: string, description: The contents of the file that "netdb keygen" wrote. }
+        entry_points: { $ref: "#/components/schemas/EntryPoints" }
+        options: { $ref: "#/components/schemas/Options" }
     Result:
       type: object
       required: [status, confirmed, version, expires_at, entry_points]
       properties:
-        status: {type: string, enum: [SAVED, FOUND, NOT_FOUND, BUSY, UNAVAILABLE, REJECTED]}
-        confirmed: {type: boolean, description: Whether complete quorums back the result.}
-        version: {type: [integer, "null"], format: int64, description: Null unless FOUND or SAVED. Higher is newer.}
-        expires_at: {type: [string, "null"], format: date-time}
-        entry_points: {$ref: "#/components/schemas/EntryPoints"}
-        options: {$ref: "#/components/schemas/Options"}
-        address: {$ref: "#/components/schemas/Address"}
+        status: { type: string, enum: [SAVED, FOUND, NOT_FOUND, BUSY, UNAVAILABLE, REJECTED] }
+        confirmed: { type: boolean, description: Whether complete quorums back the result. }
+        version: { type: [integer, "null"], format: int64, description: Null unless FOUND or SAVED. Higher is newer. }
+        expires_at: { type: [string, "null"], format: date-time }
+        entry_points: { $ref: "#/components/schemas/EntryPoints" }
+        options: { $ref: "#/components/schemas/Options" }
+        address: { $ref: "#/components/schemas/Address" }
         router:
           description: The contact record, if the target is a router key.
           type: object
           required: [udp, floodfill, encryption_key]
           properties:
-            udp: {type: [string, "null"], description: "HOST:PORT, or null if the router is firewalled."}
-            floodfill: {type: boolean}
-            encryption_key: {type: string, description: An X25519 public key in hexadecimal.}
-        message: {type: string, description: Present unless FOUND or SAVED.}
-        retry_after_seconds: {type: integer, minimum: 1, description: Present if BUSY.}
+            udp: { type: [string, "null"], description: "HOST:PORT, or null if the router is firewalled." }
+            floodfill: { type: boolean }
+            encryption_key: { type: string, description: An X25519 public key in hexadecimal. }
+        message: { type: string, description: Present unless FOUND or SAVED. }
+        retry_after_seconds: { type: integer, minimum: 1, description: Present if BUSY. }
     RegisteredService:
       type: object
       required: [address, entry_points, options]
       properties:
-        address: {$ref: "#/components/schemas/Address"}
-        entry_points: {$ref: "#/components/schemas/EntryPoints"}
-        options: {$ref: "#/components/schemas/Options"}
-        last_result: {$ref: "#/components/schemas/Result"}
+        address: { $ref: "#/components/schemas/Address" }
+        entry_points: { $ref: "#/components/schemas/EntryPoints" }
+        options: { $ref: "#/components/schemas/Options" }
+        last_result: { $ref: "#/components/schemas/Result" }
     Status:
       type: object
       required:
-        [healthy, problems, key, udp, reachability, role, role_reason, probation_remaining_ms, clock_offset_ms,
-         peers, tunnels, load]
+        [
+          healthy,
+          problems,
+          key,
+          udp,
+          reachability,
+          role,
+          role_reason,
+          probation_remaining_ms,
+          clock_offset_ms,
+          peers,
+          tunnels,
+          load,
+        ]
       properties:
-        healthy: {type: boolean}
-        problems: {type: array, items: {type: string}}
-        key: {$ref: "#/components/schemas/RouterKey"}
-        udp: {type: string, description: The local address of the UDP socket.}
-        reachability: {type: string, enum: [unknown, public, firewalled]}
-        role: {type: string, enum: [client, relay, candidate, floodfill]}
-        role_reason: {type: string, description: Why the router is or is not a floodfill.}
-        probation_remaining_ms: {type: integer, format: int64, description: 0 unless the role is candidate.}
-        clock_offset_ms: {type: integer, format: int64, description: The local clock minus the peers' median.}
+        healthy: { type: boolean }
+        problems: { type: array, items: { type: string } }
+        key: { $ref: "#/components/schemas/RouterKey" }
+        udp: { type: string, description: The local address of the UDP socket. }
+        reachability: { type: string, enum: [unknown, public, firewalled] }
+        role: { type: string, enum: [client, relay, candidate, floodfill] }
+        role_reason: { type: string, description: Why the router is or is not a floodfill. }
+        probation_remaining_ms: { type: integer, format: int64, description: 0 unless the role is candidate. }
+        clock_offset_ms: { type: integer, format: int64, description: The local clock minus the peers' median. }
         peers:
           type: object
           properties:
-            floodfill_count: {type: integer}
-            candidate_count: {type: integer}
-            relay_count: {type: integer}
+            floodfill_count: { type: integer }
+            candidate_count: { type: integer }
+            relay_count: { type: integer }
         tunnels:
           type: object
           properties:
-            own_count: {type: integer}
-            transit_count: {type: integer, description: Tunnels that the router relays for others.}
+            own_count: { type: integer }
+            transit_count: { type: integer, description: Tunnels that the router relays for others. }
         load:
           description: Rates are averages over the last 10 to 20 seconds.
           type: object
           properties:
-            sent_bytes_per_second: {type: number}
-            received_bytes_per_second: {type: number}
-            bandwidth_kbytes_per_second: {type: integer, description: The configured limit on sending.}
-            lookups_per_second: {type: number, description: Lookups by the router's own clients.}
-            answers_per_second: {type: number, description: Queries answered as a floodfill.}
-            busy_replies_per_second: {type: number}
-            stored_record_count: {type: integer}
+            sent_bytes_per_second: { type: number }
+            received_bytes_per_second: { type: number }
+            bandwidth_kbytes_per_second: { type: integer, description: The configured limit on sending. }
+            lookups_per_second: { type: number, description: Lookups by the router's own clients. }
+            answers_per_second: { type: number, description: Queries answered as a floodfill. }
+            busy_replies_per_second: { type: number }
+            stored_record_count: { type: integer }

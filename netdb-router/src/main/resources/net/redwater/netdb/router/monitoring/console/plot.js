@@ -32,7 +32,9 @@ export function createPlot(container, { legend, maxValue, xLabels }) {
     svg.append(createSvgElement('text', { x, y: HEIGHT - 2, 'text-anchor': 'middle' }, label));
   });
 
-  const items = legend.map(({ label, color }) => createElement('li', { class: color }, createElement('span', {}, label)));
+  const items = legend.map(({ label, color }) =>
+    createElement('li', { class: color }, createElement('span', {}, label)),
+  );
   container.replaceChildren(createElement('ul', { class: 'legend' }, ...items), svg);
   return { svg, toX, toY };
 }
