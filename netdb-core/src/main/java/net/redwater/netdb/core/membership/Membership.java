@@ -202,6 +202,9 @@ public final class Membership implements MembershipView, RequestHandler {
             case GET_ANNOUNCEMENTS ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
             case ANNOUNCE -> dispatchToMaintainer(request, active -> active.handleAnnouncement(request, reader));
+            case PROBE_INDIRECTLY ->
+                dispatchToMaintainer(
+                        request, active -> active.getIndirectProber().handleRequest(request, reader));
         }
     }
 

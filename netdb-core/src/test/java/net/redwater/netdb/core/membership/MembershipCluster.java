@@ -103,9 +103,12 @@ final class MembershipCluster {
         return routers.stream().filter(MembershipRouter::isRunning).toList();
     }
 
+    static Set<Endpoint> getEndpoints(List<MembershipRouter> routers) {
+        return routers.stream().map(router -> router.getHost().getEndpoint()).collect(Collectors.toSet());
+    }
+
     void partition(List<MembershipRouter> side) {
-        Set<Endpoint> endpoints =
-                side.stream().map(router -> router.getHost().getEndpoint()).collect(Collectors.toSet());
+        Set<Endpoint> endpoints = getEndpoints(side);
         network.setFilter(
                 datagram -> endpoints.contains(datagram.source()) == endpoints.contains(datagram.destination()));
     }

@@ -15,7 +15,7 @@ import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.routing.Contact;
 import org.jspecify.annotations.Nullable;
 
-/** Probes the members that were found or reported silent, until they reply or are due for removal. */
+/** Probes the members that were found or reported silent, until they prove reachable or are due for removal. */
 final class DepartureTracker {
     private static final long REMOVAL_DELAY_MILLIS = 60_000;
 
@@ -27,6 +27,7 @@ final class DepartureTracker {
     private static final long FINAL_PROBE_INTERVAL_MILLIS = 8000;
     private static final long MAX_EVIDENCE_AGE_MILLIS = 12_000;
     private static final int MAX_PROBES_PER_TICK = 64;
+    private static final long INDIRECT_PROBE_INTERVAL_MILLIS = 20_000;
 
     /** Many reports at once spread and are verified more slowly, so this many silent members add a slot to the delay. */
     private static final int SILENT_COUNT_PER_EXTRA_SLOT = 100;
@@ -41,7 +42,12 @@ final class DepartureTracker {
         long probeMillis;
         long firstFailureMillis;
         long lastFailureMillis;
+        long nextIndirectProbeMillis = Long.MIN_VALUE;
         int failureCount;
+
+        /** After a second report a missing link is unlikely, so the indirect probe waits until the removal is near. */
+        boolean corroborated;
+
         boolean cleared;
 
         Suspect(Member member, long removalSlotMillis, long probeMillis) {
@@ -52,6 +58,11 @@ final class DepartureTracker {
 
         boolean isSilent() {
             return failureCount > 0 && !cleared;
+        }
+
+        void clearSuspicion(long nowMillis) {
+            cleared = true;
+            probeMillis = nowMillis;
         }
     }
 
@@ -70,13 +81,13 @@ final class DepartureTracker {
 
     void handleHeartbeat(Contact peer, @Nullable ProbeReply reply) {
         Suspect suspect = suspects.get(peer.getPosition());
-        if (!isServing(reply) && (suspect == null || suspect.cleared)) {
+        if (!ProbeReply.isServing(reply) && (suspect == null || suspect.cleared)) {
             // The earliest proposal wins, so a slot clock that may be behind must not shorten the others' time to
             // probe.
             addSuspect(
                     peer.getPosition(),
                     getRemovalSlotMillis(context.clockOffsets().getUncertaintyMillis()));
-        } else if (isServing(reply) && suspect != null) {
+        } else if (ProbeReply.isServing(reply) && suspect != null) {
             recordProbe(suspect, reply);
         }
     }
@@ -87,6 +98,7 @@ final class DepartureTracker {
             addSuspect(report.position(), Math.min(report.removalMillis(), getRemovalSlotMillis(Long.MAX_VALUE)));
         } else {
             suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
+            suspect.corroborated = true;
         }
     }
 
@@ -99,12 +111,12 @@ final class DepartureTracker {
     /** Sends the probes that are due. The frequent final probes are sent only if {@code removalAllowed}. */
     void probeSuspects(boolean removalAllowed) {
         long nowMillis = context.getMonotonicMillis();
-        long nextSlotMillis = context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
+
         suspects.values()
                 .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
         List<Suspect> dueSuspects = new ArrayList<>();
         for (Suspect suspect : suspects.values()) {
-            boolean removalNear = removalAllowed && suspect.removalSlotMillis <= nextSlotMillis;
+            boolean removalNear = removalAllowed && isRemovalNear(suspect);
             long intervalMillis = removalNear ? FINAL_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
             if (!suspect.cleared
                     && nowMillis - suspect.probeMillis >= intervalMillis
@@ -114,6 +126,35 @@ final class DepartureTracker {
             }
         }
         prober.probeEach(dueSuspects, suspect -> suspect.member.getContact(), this::recordProbe);
+    }
+
+    /** Returns the silent members for which an indirect probe is due, and notes that it is being sent. */
+    List<Member> takeIndirectProbeTargets(boolean removalAllowed) {
+        long nowMillis = context.getMonotonicMillis();
+        List<Member> targets = new ArrayList<>();
+        for (Suspect suspect : suspects.values()) {
+            if (suspect.isSilent()
+                    && nowMillis >= suspect.nextIndirectProbeMillis
+                    && (!suspect.corroborated || (removalAllowed && isRemovalNear(suspect)))
+                    && targets.size() < IndirectProber.MAX_MEMBER_COUNT) {
+                suspect.nextIndirectProbeMillis = nowMillis + INDIRECT_PROBE_INTERVAL_MILLIS;
+                targets.add(suspect.member);
+            }
+        }
+        return targets;
+    }
+
+    /** Takes the news that other floodfills reach {@code member} like a reply of its own. */
+    void handleIndirectReply(Member member) {
+        Suspect suspect = suspects.get(member.getPosition());
+        if (suspect != null) {
+            suspect.clearSuspicion(context.getMonotonicMillis());
+        }
+    }
+
+    boolean isSuspected(long position) {
+        Suspect suspect = suspects.get(position);
+        return suspect != null && !suspect.cleared;
     }
 
     /** Returns a report for each member that has failed this floodfill's own probes. */
@@ -142,6 +183,10 @@ final class DepartureTracker {
         return findMembers(suspect -> true);
     }
 
+    private boolean isRemovalNear(Suspect suspect) {
+        return suspect.removalSlotMillis <= context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
+    }
+
     private List<Member> findMembers(Predicate<Suspect> condition) {
         return suspects.values().stream()
                 .filter(suspect -> suspect.isSilent() && suspect.failureCount >= MIN_FAILURE_COUNT)
@@ -167,18 +212,13 @@ final class DepartureTracker {
 
     private void recordProbe(Suspect suspect, @Nullable ProbeReply reply) {
         long nowMillis = context.getMonotonicMillis();
-        if (isServing(reply)) {
-            suspect.cleared = true;
-            suspect.probeMillis = nowMillis;
+        if (ProbeReply.isServing(reply)) {
+            suspect.clearSuspicion(nowMillis);
             return;
         }
         if (suspect.failureCount++ == 0) {
             suspect.firstFailureMillis = nowMillis;
         }
         suspect.lastFailureMillis = nowMillis;
-    }
-
-    private static boolean isServing(@Nullable ProbeReply reply) {
-        return reply != null && !reply.optedOut();
     }
 }

@@ -41,6 +41,7 @@ public final class RosterMaintainer {
     private final Runnable changeListener;
     private final Heartbeat heartbeat;
     private final DepartureTracker departures;
+    private final IndirectProber indirectProber;
     private final RemovalGuard guard;
     private final FormerMembers formerMembers;
     private final CandidateRegistry candidates;
@@ -65,6 +66,7 @@ public final class RosterMaintainer {
         this.changeListener = changeListener;
         heartbeat = new Heartbeat(context, local, prober, connectivity);
         departures = new DepartureTracker(context, local, prober);
+        indirectProber = new IndirectProber(context, local, prober, departures::isSuspected);
         guard = new RemovalGuard(context, prober);
         formerMembers = new FormerMembers(context, store);
         candidates = new CandidateRegistry(context, store, prober);
@@ -94,6 +96,10 @@ public final class RosterMaintainer {
 
     public GossipExchange getGossip() {
         return gossip;
+    }
+
+    public IndirectProber getIndirectProber() {
+        return indirectProber;
     }
 
     public List<Long> getCandidatePositions() {
@@ -156,6 +162,9 @@ public final class RosterMaintainer {
                 .count();
         guard.updateState(table.size(), silentCount, connectivity.isIsolated());
         departures.probeSuspects(guard.isOpen());
+        indirectProber.refillBudget();
+        indirectProber.probeMembers(
+                departures.takeIndirectProbeTargets(guard.isOpen()), departures::handleIndirectReply);
         long currentSlotMillis = SlotSchedule.roundDownToSlot(context.getSlotClockMillis());
         // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
         if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - SlotSchedule.SLOT_MILLIS) {

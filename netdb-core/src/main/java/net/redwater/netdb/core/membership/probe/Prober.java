@@ -28,7 +28,7 @@ public final class Prober {
     }
 
     /** Probes 1 to 32 {@code peers} until {@code replyCount} have replied. The replies are keyed by position. */
-    void probePeers(List<Contact> peers, int replyCount, Consumer<Map<Long, ProbeReply>> callback) {
+    public void probePeers(List<Contact> peers, int replyCount, Consumer<Map<Long, ProbeReply>> callback) {
         context.sendToAll(peers, PAYLOAD, replyCount, TIMEOUT_MILLIS, response -> {
             Map<Long, ProbeReply> replies = new HashMap<>();
             for (Response.Reply reply : response.replies()) {

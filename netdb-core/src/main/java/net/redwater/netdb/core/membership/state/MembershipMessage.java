@@ -13,7 +13,8 @@ public enum MembershipMessage {
     PROBE,
     GET_GOSSIP,
     GET_ANNOUNCEMENTS,
-    ANNOUNCE;
+    ANNOUNCE,
+    PROBE_INDIRECTLY;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

@@ -1,0 +1,121 @@
+package net.redwater.netdb.core.membership.maintenance;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.probe.ProbeReply;
+import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/**
+ * Asks random floodfills whether they reach members that this one does not, and answers such requests.
+ *
+ * <p>Connectivity is not transitive. Without this, the floodfills that lack a link to a member would keep gossiping it and
+ * removing it, and their polls would keep listing it again. An answer can only prevent a removal, never cause one (R14).
+ */
+public final class IndirectProber {
+    /** The reply has one bit per member. */
+    static final int MAX_MEMBER_COUNT = Integer.SIZE;
+
+    private static final int PEER_COUNT = 5;
+
+    /** A single liar must not keep a departed member listed, however few peers reply. */
+    private static final int MIN_CONFIRMATION_COUNT = 2;
+
+    /** Bounds the probes that requests can cause, whoever sends them. */
+    private static final int MAX_PROBES_PER_TICK = 8;
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final Prober prober;
+    private final LongPredicate suspicionTest;
+    private int probeBudget;
+
+    /** {@code suspicionTest} accepts the positions of the members that this floodfill is already probing as suspects. */
+    IndirectProber(MembershipContext context, LocalRoster local, Prober prober, LongPredicate suspicionTest) {
+        this.context = context;
+        this.local = local;
+        this.prober = prober;
+        this.suspicionTest = suspicionTest;
+    }
+
+    void refillBudget() {
+        probeBudget = MAX_PROBES_PER_TICK;
+    }
+
+    /** Passes each of {@code members} that at least half of the replying peers reach to {@code reachableCallback}. */
+    void probeMembers(List<Member> members, Consumer<Member> reachableCallback) {
+        if (members.isEmpty()) {
+            return;
+        }
+        List<Contact> peers = local.getTable()
+                .drawContacts(
+                        context.environment().random(),
+                        PEER_COUNT,
+                        peer -> peer.getPosition() != context.getOwnPosition()
+                                && !suspicionTest.test(peer.getPosition()));
+        if (peers.size() < MIN_CONFIRMATION_COUNT) {
+            return;
+        }
+        ByteWriter payload = MembershipMessage.PROBE_INDIRECTLY.createWriter().writeU8(members.size());
+        members.forEach(member -> payload.writeLong(member.getPosition()));
+        context.sendToAll(peers, payload.toByteArray(), peers.size(), Request.MAX_TIMEOUT_MILLIS, response -> {
+            List<Integer> masks = response.replies().stream()
+                    .filter(reply -> reply.payload().length == Integer.BYTES)
+                    .map(reply -> new ByteReader(reply.payload()).readInt())
+                    .toList();
+            for (int index = 0; index < members.size(); index++) {
+                if (isConfirmed(masks, 1 << index)) {
+                    reachableCallback.accept(members.get(index));
+                }
+            }
+        });
+    }
+
+    public void handleRequest(IncomingRequest request, ByteReader reader) {
+        long[] positions = new long[reader.readBoundedU8("member count", MAX_MEMBER_COUNT)];
+        Arrays.setAll(positions, index -> reader.readLong());
+        reader.requireEnd();
+        List<Contact> targets = Arrays.stream(positions)
+                .distinct()
+                .filter(suspicionTest.negate())
+                .mapToObj(local.getRoster()::findMember)
+                .filter(Objects::nonNull)
+                .map(Member::getContact)
+                .limit(probeBudget)
+                .toList();
+        probeBudget -= targets.size();
+        if (targets.isEmpty()) {
+            request.reply(encodeMask(positions, Map.of()), null);
+        } else {
+            prober.probePeers(targets, targets.size(), replies -> request.reply(encodeMask(positions, replies), null));
+        }
+    }
+
+    private static boolean isConfirmed(List<Integer> masks, int memberBit) {
+        long confirmationCount =
+                masks.stream().filter(mask -> (mask & memberBit) != 0).count();
+        return confirmationCount >= MIN_CONFIRMATION_COUNT && 2 * confirmationCount >= masks.size();
+    }
+
+    private static byte[] encodeMask(long[] positions, Map<Long, ProbeReply> replies) {
+        int mask = 0;
+        for (int index = 0; index < positions.length; index++) {
+            if (ProbeReply.isServing(replies.get(positions[index]))) {
+                mask |= 1 << index;
+            }
+        }
+        return new ByteWriter().writeInt(mask).toByteArray();
+    }
+}
