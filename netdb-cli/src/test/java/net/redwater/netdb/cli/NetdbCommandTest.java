@@ -95,16 +95,18 @@ final class NetdbCommandTest {
                 .assertBadInput("missing.key", "no such file");
     }
 
-    @Test
-    void refusesOptionThatLocaleCouldNotDecode() {
+    @ParameterizedTest
+    @CsvSource({"name=caf\uFFFD, UTF-8", "port=443, \"port\" is repeated", "name, NAME=VALUE"})
+    void refusesInvalidOption(String option, String expectedMessage) {
         runCommand(
                         "publish",
                         "--data-dir",
                         directory,
                         "--key=unused",
-                        "--option=name=caf\uFFFD",
+                        "--option=port=80",
+                        "--option=" + option,
                         "--entry-point=" + TestService.GATEWAY + ":1")
-                .assertBadInput("--option", "UTF-8");
+                .assertBadInput("--option", expectedMessage);
     }
 
     @Test
@@ -135,16 +137,26 @@ final class NetdbCommandTest {
     }
 
     @Test
+    void createNetworkAcceptsContactsFromWindowsTextFile() throws IOException {
+        List<String> contacts = initializeFounders();
+        Path networkFile = directory.resolve("network.toml");
+
+        runCommand(
+                        "create-network",
+                        "--out",
+                        networkFile,
+                        "--founder",
+                        "\uFEFF" + contacts.get(0) + "\r",
+                        contacts.get(1) + "\r",
+                        contacts.get(2))
+                .assertExitCode(0);
+
+        assertThat(networkFile).content().contains(contacts);
+    }
+
+    @Test
     void initRefusesAnotherNetworkForSameDirectory() {
-        List<String> contacts = IntStream.rangeClosed(1, 3)
-                .mapToObj(index -> runCommand(
-                                "init",
-                                "--data-dir",
-                                directory.resolve("founder-" + index),
-                                "--udp-advertise",
-                                "192.0.2." + index + ":7650")
-                        .stdout())
-                .toList();
+        List<String> contacts = initializeFounders();
         for (String name : List.of("first.toml", "second.toml")) {
             CommandResult result = runCommand(
                     "create-network",
@@ -205,6 +217,20 @@ final class NetdbCommandTest {
 
         assertThat(result).hasToString("{\"first_seed\":4,\"count\":1,\"failures\":[]}");
         runCommand("scenario", "explore", "--count", 0).assertBadInput("--count is 0");
+    }
+
+    /** Returns the contacts of three new routers. */
+    private List<String> initializeFounders() {
+        return IntStream.rangeClosed(1, 3)
+                .mapToObj(index -> runCommand(
+                                "init",
+                                "--data-dir",
+                                directory.resolve("founder-" + index),
+                                "--udp-advertise",
+                                "192.0.2." + index + ":7650")
+                        .stdout()
+                        .strip())
+                .toList();
     }
 
     private static CommandResult runCommand(Object... arguments) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class ServiceRecordOptions {
             names = "--option",
             paramLabel = "NAME=VALUE",
             description = "An entry of the record's options map. The whole record is at most 4 KiB.")
-    private Map<String, String> options = new LinkedHashMap<>();
+    private List<String> optionTexts = new ArrayList<>();
 
     public static EntryPoint parseEntryPoint(String text) {
         Matcher matcher = ENTRY_POINT_SYNTAX.matcher(text.strip());
@@ -71,11 +72,26 @@ public final class ServiceRecordOptions {
         if (Files.exists(keyFile) && !Files.isRegularFile(keyFile)) {
             throw new IllegalArgumentException("--key " + keyFile + " is not a regular file");
         }
-        // The JVM replaces argument bytes that the locale cannot decode, and the record would be published damaged.
-        if (options.toString().indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            throw new IllegalArgumentException(
-                    "--option has characters that this locale cannot decode; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+        return createRequest(keyFile, new ServiceRecord(entryPoints, parseOptions()));
+    }
+
+    private Map<String, String> parseOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        for (String text : optionTexts) {
+            // The JVM replaces argument bytes that the locale cannot decode, and the record would be published damaged.
+            if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                throw new IllegalArgumentException(
+                        "--option has characters that this locale cannot decode; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+            }
+            String[] nameAndValue = text.split("=", 2);
+            if (nameAndValue.length != 2) {
+                throw new IllegalArgumentException("--option is \"" + text + "\", expected NAME=VALUE");
+            }
+            if (options.put(nameAndValue[0], nameAndValue[1]) != null) {
+                throw new IllegalArgumentException(
+                        "--option \"" + nameAndValue[0] + "\" is repeated, expected one value per name");
+            }
         }
-        return createRequest(keyFile, new ServiceRecord(entryPoints, options));
+        return options;
     }
 }

@@ -8,7 +8,8 @@ import net.redwater.netdb.core.routing.Contact;
 
 /** The one-line form of a {@link Contact}, {@code ROUTER_KEY.ENCRYPTION_KEY@IP:PORT}. It holds no secret. */
 public final class ContactText {
-    private static final Pattern SYNTAX = Pattern.compile("(\\p{XDigit}{64})\\.(\\p{XDigit}{64})@(.*)");
+    /** A contact from the first line of a text file may start with a byte order mark. */
+    private static final Pattern SYNTAX = Pattern.compile("\uFEFF?(\\p{XDigit}{64})\\.(\\p{XDigit}{64})@(.*)");
 
     private ContactText() {}
 

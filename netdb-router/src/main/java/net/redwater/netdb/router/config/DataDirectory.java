@@ -56,7 +56,10 @@ public final class DataDirectory {
     }
 
     public NetworkDefinition readNetwork() throws IOException {
-        return NetworkFile.read(requireFile(NETWORK_FILE));
+        if (Files.notExists(getNetworkFile())) {
+            throw new IOException(path + " has not joined a network: it has no " + NETWORK_FILE);
+        }
+        return NetworkFile.read(getNetworkFile());
     }
 
     public RouterIdentity loadIdentity() throws IOException {

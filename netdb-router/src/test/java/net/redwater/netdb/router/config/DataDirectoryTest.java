@@ -71,6 +71,7 @@ class DataDirectoryTest {
         Files.writeString(path.resolve("api.token"), "\n");
 
         assertThatThrownBy(directory::readApiToken).isInstanceOf(ConfigurationException.class);
-        assertThatThrownBy(directory::readNetwork).hasMessageEndingWith("it has no network.toml");
+        assertThatThrownBy(directory::readNetwork)
+                .hasMessageEndingWith("has not joined a network: it has no network.toml");
     }
 }
