@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.hostile;
 
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -47,7 +49,7 @@ class MisbehaviorTest {
         setFloodfillMode(floodfills, null);
         network.advanceTime(10_000);
 
-        assertLookupReturns(record);
+        assertFound(reader, service, record);
     }
 
     @ParameterizedTest
@@ -58,7 +60,7 @@ class MisbehaviorTest {
         setFloodfillMode(floodfills, mode);
         publishRecord();
 
-        assertLookupReturns(olderRecord);
+        assertFound(reader, service, olderRecord);
     }
 
     @ParameterizedTest
@@ -75,21 +77,14 @@ class MisbehaviorTest {
 
     private void assertNewVersionsAreFound() {
         for (int count = 0; count < 20; count++) {
-            assertLookupReturns(publishRecord());
+            assertFound(reader, service, publishRecord());
         }
     }
 
     private ServiceRecord publishRecord() {
         ServiceRecord record = network.createRecord();
-        assertThat(publisher.publish(service, record)).isInstanceOf(OperationResult.Saved.class);
+        assertSaved(publisher, service, record);
         return record;
-    }
-
-    private void assertLookupReturns(ServiceRecord expected) {
-        assertThat(reader.lookup(service.address()))
-                .isInstanceOfSatisfying(
-                        OperationResult.Found.class,
-                        found -> assertThat(found.body()).isEqualTo(expected));
     }
 
     private static void setFloodfillMode(List<SimulatedRouter> routers, @Nullable MisbehaviorMode mode) {

@@ -14,18 +14,18 @@ import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 
 /** Runs operations in a {@link SimulatedNetwork}, and asserts that each succeeds within 10 s of virtual time. */
-final class DirectoryAssertions {
+public final class DirectoryAssertions {
     static final long OPERATION_TIMEOUT_MILLIS = 10_000;
 
     private DirectoryAssertions() {}
 
-    static SignedRecord assertSaved(SimulatedRouter publisher, ServiceIdentity service, ServiceRecord body) {
+    public static SignedRecord assertSaved(SimulatedRouter publisher, ServiceIdentity service, ServiceRecord body) {
         OperationResult result = publisher.publish(service, body);
         assertThat(result).as("publish by %s", publisher).isInstanceOf(OperationResult.Saved.class);
         return ((OperationResult.Saved) result).record();
     }
 
-    static void assertFound(SimulatedRouter reader, ServiceIdentity service, RecordBody expectedBody) {
+    public static void assertFound(SimulatedRouter reader, ServiceIdentity service, RecordBody expectedBody) {
         assertFoundBody(reader, reader.lookup(service.address()), expectedBody);
     }
 

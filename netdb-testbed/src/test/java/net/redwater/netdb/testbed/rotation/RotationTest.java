@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.rotation;
 
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -33,11 +34,11 @@ class RotationTest {
         network.getRouters().forEach(SimulatedRouter::start);
         network.runUntilHealthy();
         ServiceIdentity service = network.createService();
-        SignedRecord older = getSavedRecord(publisher.publish(service, network.createRecord()));
+        SignedRecord older = assertSaved(publisher, service, network.createRecord());
         network.advanceTime(ROTATION_MILLIS - 1000 - network.getTimeMillis());
         assertThat(listReplicaStamps(network, older)).hasSizeGreaterThan(16).containsOnly(older.getStamp());
 
-        SignedRecord newer = getSavedRecord(publisher.publish(service, network.createRecord()));
+        SignedRecord newer = assertSaved(publisher, service, network.createRecord());
 
         // One reader's clock is still in the old epoch, and the other's is in the new one.
         for (SimulatedRouter reader : readers) {
@@ -48,11 +49,6 @@ class RotationTest {
         }
         network.advanceTime(ROTATION_MILLIS + 59_000 - network.getTimeMillis());
         assertThat(listReplicaStamps(network, newer)).hasSizeGreaterThan(16).containsOnly(newer.getStamp());
-    }
-
-    private static SignedRecord getSavedRecord(OperationResult result) {
-        assertThat(result).isInstanceOf(OperationResult.Saved.class);
-        return ((OperationResult.Saved) result).record();
     }
 
     /** Returns the version that each replica of epochs 0 and 1 holds for the key of {@code record}. */
