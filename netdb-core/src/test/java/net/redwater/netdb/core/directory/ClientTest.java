@@ -6,11 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
-import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -18,7 +15,6 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
-import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.RequestType;
@@ -71,7 +67,7 @@ class ClientTest {
     void restartedClientRefusesAVersionOlderThanOneItHasSeen() {
         OperationResult.Saved older = (OperationResult.Saved) fixture.publish(1);
         fixture.publish(2);
-        assertFound(2, true);
+        fixture.assertFound(2, true);
         fixture.clientRouter.restart();
         serveEverywhere(older.record());
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.Rejected(RejectionReason.ROLLED_BACK));
@@ -131,13 +127,13 @@ class ClientTest {
         closest.subList(0, 5).forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, staleHandler));
         closest.subList(5, 8).forEach(DirectoryFixture.Router::restart);
 
-        assertFound(2, false);
+        fixture.assertFound(2, false);
     }
 
     @Test
     void twoProvisionalAnswersCostNoSecondAttempt() {
         fixture.publish(1);
-        assertFound(1, true);
+        fixture.assertFound(1, true);
         long expectedMillis = measureLookupMillis();
 
         closest.subList(0, 2).forEach(router -> router.setIsolated(true));
@@ -153,7 +149,7 @@ class ClientTest {
         closest.subList(0, 2).forEach(router -> router.host.crashProcess());
         reader.firstHopKeys.add(closest.get(2).identity.key());
         reader.setIsolated(true);
-        assertFound(1, false);
+        fixture.assertFound(1, false);
 
         reader.firstHopKeys.clear();
         closest.get(2).host.crashProcess();
@@ -167,7 +163,7 @@ class ClientTest {
         fixture.clientRouter.channel =
                 limitToOneRequest(fixture.clientRouter.channel, (request, callback) -> Cancellable.NONE);
 
-        assertFound(1, false);
+        fixture.assertFound(1, false);
     }
 
     @Test
@@ -194,7 +190,7 @@ class ClientTest {
                 fixture.clientRouter.channel,
                 (request, callback) -> fixture.network.getScheduler().schedule(10, () -> callback.accept(forged)));
 
-        assertFound(1, false);
+        fixture.assertFound(1, false);
     }
 
     @Test
@@ -231,7 +227,7 @@ class ClientTest {
                 .schedule(
                         100, () -> running.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, refusal)));
 
-        assertFound(1, false);
+        fixture.assertFound(1, false);
     }
 
     @Test
@@ -252,14 +248,14 @@ class ClientTest {
                         RequestType.LOOKUP,
                         request -> request.reply(
                                 new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), false).encode(), null));
-        assertFound(2, true);
+        fixture.assertFound(2, true);
     }
 
     @Test
     void finishesUnconfirmedOnThreeReplicasButNotOnTwo() {
         closest.subList(0, 5).forEach(router -> router.host.crashProcess());
         assertThat(((OperationResult.Saved) fixture.publish(1)).confirmed()).isFalse();
-        assertFound(1, false);
+        fixture.assertFound(1, false);
         closest.get(5).host.crashProcess();
         assertThat(List.of(fixture.publish(2), fixture.lookup()))
                 .hasOnlyElementsOfType(OperationResult.Unavailable.class);
@@ -274,60 +270,9 @@ class ClientTest {
         assertThat(List.of(fixture.lookup(), fixture.publish(1))).containsOnly(new OperationResult.Busy(700));
     }
 
-    @Test
-    void publisherRestoredFromItsKeyAloneSupersedesItsLiveRecord() {
-        SignedRecord live = fixture.records.signAt(nowMillis + 50_000);
-        fixture.store(closest.get(0), fixture.routingKey, live);
-        fixture.advanceTime(200);
-        assertThat(((OperationResult.Saved) fixture.publish(1))
-                        .record()
-                        .getHeader()
-                        .version())
-                .isEqualTo(live.getHeader().version() + 1);
-        assertFound(1, true);
-    }
-
-    @Test
-    void concurrentPublishesAreAllSavedAndTheLastWins() {
-        Publisher publisher = fixture.clientRouter.createPublisher();
-        List<OperationResult> results = new ArrayList<>();
-        LongStream.rangeClosed(1, 3)
-                .forEach(tunnelId -> publisher.publish(TestRecords.createBody(tunnelId), results::add));
-        fixture.advanceTime(10_000);
-        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
-        assertFound(3, true);
-    }
-
-    @Test
-    void keepAliveOutlastsTheLifetimeUntilWithdrawn() {
-        Publisher publisher = fixture.clientRouter.createPublisher();
-        publisher.keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {});
-        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis() + 10_000);
-        assertFound(1, true);
-        assertThat(fixture.<OperationResult>awaitResult(publisher::withdraw)).isInstanceOf(OperationResult.Saved.class);
-        assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));
-    }
-
-    @Test
-    void keepAliveWarnsBeforeTheRecordLapses() {
-        List<Long> expiries = new ArrayList<>();
-        fixture.clientRouter.createPublisher().keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {
-            @Override
-            public void handleLapseWarning(long expiresAtMillis) {
-                expiries.add(expiresAtMillis);
-            }
-        });
-        fixture.advanceTime(1000);
-        closest.forEach(router -> router.host.crashProcess());
-        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis() - 20_000);
-        assertThat(expiries)
-                .hasSize(1)
-                .allMatch(expiry -> expiry >= nowMillis + TestRecords.PARAMETERS.serviceLifetimeMillis());
-    }
-
     private long measureLookupMillis() {
         long startMillis = fixture.network.getScheduler().getWallTimeMillis();
-        assertFound(1, true);
+        fixture.assertFound(1, true);
         return fixture.network.getScheduler().getWallTimeMillis() - startMillis;
     }
 
@@ -338,12 +283,5 @@ class ClientTest {
 
     private void serveEverywhere(SignedRecord record) {
         closest.forEach(router -> router.serveRecord(record));
-    }
-
-    private void assertFound(long expectedTunnelId, boolean expectedConfirmed) {
-        assertThat(fixture.lookup()).isInstanceOfSatisfying(OperationResult.Found.class, found -> {
-            assertThat(found.body()).isEqualTo(TestRecords.createBody(expectedTunnelId));
-            assertThat(found.confirmed()).isEqualTo(expectedConfirmed);
-        });
     }
 }

@@ -68,6 +68,13 @@ final class DirectoryFixture {
         advanceTime(4000);
     }
 
+    void assertFound(long expectedTunnelId, boolean expectedConfirmed) {
+        assertThat(lookup()).isInstanceOfSatisfying(OperationResult.Found.class, found -> {
+            assertThat(found.body()).isEqualTo(TestRecords.createBody(expectedTunnelId));
+            assertThat(found.confirmed()).isEqualTo(expectedConfirmed);
+        });
+    }
+
     void advanceTime(long millis) {
         network.getScheduler().advanceTime(millis);
     }

@@ -1,0 +1,71 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TestRecords;
+import org.junit.jupiter.api.Test;
+
+class PublisherTest {
+    private final DirectoryFixture fixture = new DirectoryFixture(8);
+    private final List<DirectoryFixture.Router> closest = fixture.getClosest();
+    private final long nowMillis =
+            fixture.clientRouter.host.getEnvironment().clock().getWallTimeMillis();
+
+    @Test
+    void publisherRestoredFromItsKeyAloneSupersedesItsLiveRecord() {
+        SignedRecord live = fixture.records.signAt(nowMillis + 50_000);
+        fixture.store(closest.get(0), fixture.routingKey, live);
+        fixture.advanceTime(200);
+        assertThat(((OperationResult.Saved) fixture.publish(1))
+                        .record()
+                        .getHeader()
+                        .version())
+                .isEqualTo(live.getHeader().version() + 1);
+        fixture.assertFound(1, true);
+    }
+
+    @Test
+    void concurrentPublishesAreAllSavedAndTheLastWins() {
+        Publisher publisher = fixture.clientRouter.createPublisher();
+        List<OperationResult> results = new ArrayList<>();
+        LongStream.rangeClosed(1, 3)
+                .forEach(tunnelId -> publisher.publish(TestRecords.createBody(tunnelId), results::add));
+        fixture.advanceTime(10_000);
+        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
+        fixture.assertFound(3, true);
+    }
+
+    @Test
+    void keepAliveOutlastsTheLifetimeUntilWithdrawn() {
+        Publisher publisher = fixture.clientRouter.createPublisher();
+        publisher.keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {});
+        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis() + 10_000);
+        fixture.assertFound(1, true);
+        assertThat(fixture.<OperationResult>awaitResult(publisher::withdraw)).isInstanceOf(OperationResult.Saved.class);
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));
+    }
+
+    @Test
+    void keepAliveWarnsBeforeTheRecordLapses() {
+        List<Long> expiries = new ArrayList<>();
+        fixture.clientRouter.createPublisher().keepAlive(() -> TestRecords.createBody(1), new PublicationListener() {
+            @Override
+            public void handleLapseWarning(long expiresAtMillis) {
+                expiries.add(expiresAtMillis);
+            }
+        });
+        fixture.advanceTime(1000);
+        closest.forEach(router -> router.host.crashProcess());
+        fixture.advanceTime(TestRecords.PARAMETERS.serviceLifetimeMillis() - 20_000);
+        assertThat(expiries)
+                .hasSize(1)
+                .allMatch(expiry -> expiry >= nowMillis + TestRecords.PARAMETERS.serviceLifetimeMillis());
+    }
+}
