@@ -86,3 +86,7 @@ precondition; both schedules kill readers.
 Each check has a unit test in which it fails; `.ci/suites/promise-check` runs them. End to end, `kills` ran with `--jar` on a
 build of `43cc509` that deletes its records at start and skips reconciliation. It reported 4,484 violations of promise 3, and
 926 and 144 in the two checks of promise 4. No lookup showed the defect.
+
+`forgeries` was added because no schedule showed a client an invalid record. A floodfill does not verify the rows that it loads,
+so editing its database makes production code serve forgeries. On `ecff6c7` it found no violation in 30,502 lookups. With a
+`verify` that accepts every signature, it reported 1,294 violations of promise 2.

@@ -11,7 +11,7 @@ from api_client import Service
 from devnet import Devnet, Router, update_toml, wait_until
 from history import GROUP_SIZE, Fault, History
 from packet_filter import drop_datagrams, match_ports
-from record_store import DATABASES
+from record_store import DATABASES, RECORD_DATABASE, RecordEditor
 
 OUTAGE_SECONDS = 6
 # Exceeds the checker's recovery allowance, so consecutive faults do not overlap.
@@ -61,6 +61,21 @@ class FaultInjector:
                     router.store.replace_databases(databases, from_backup=disk == "old")
             self._start_processes(routers)
 
+    def forge_records(
+        self, indexes: list[int], editor: RecordEditor, seconds: float
+    ) -> None:
+        """Runs the routers with edited records, and then restarts them with none."""
+        with self._record_faults("forge", indexes) as routers:
+            self._stop_processes(routers)
+            for router in routers:
+                router.store.edit_records(editor)
+            self._start_processes(routers)
+            time.sleep(seconds)
+            self._stop_processes(routers)
+            for router in routers:
+                router.store.replace_databases((RECORD_DATABASE,), from_backup=False)
+            self._start_processes(routers)
+
     def overload_routers(self, indexes: list[int], seconds: float) -> None:
         """Runs the routers with the lowest bandwidth limit, between two restarts."""
         with self._record_faults("overload", indexes) as routers:
@@ -85,9 +100,8 @@ class FaultInjector:
         with self._record_faults(kind, indexes) as routers:
             inside = {router.udp_port for router in routers}
             outside = {router.udp_port for router in self.devnet.routers} - inside
-            inbound, outbound = match_ports(outside, inside), match_ports(
-                inside, outside
-            )
+            inbound = match_ports(outside, inside)
+            outbound = match_ports(inside, outside)
             matches = {
                 "partition": [inbound, outbound],
                 "drop_inbound": [inbound],

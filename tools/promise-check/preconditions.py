@@ -3,7 +3,7 @@ from history import GROUP_SIZE, Fault, History, Operation, Placement
 
 RECOVERY_SECONDS = 5  # From the definition of "faulty" in docs/guarantees.md.
 MAX_FAULTY_REPLICAS = 2
-DATA_LOSS_KINDS = ("kill_empty", "kill_old")
+DATA_LOSS_KINDS = ("kill_empty", "kill_old", "forge")
 # From docs/protocol/membership.md.
 REMOVAL_TIMEOUT_SECONDS = 60
 READMISSION_SECONDS = 85

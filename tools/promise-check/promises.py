@@ -170,7 +170,7 @@ def check_record_is_valid(history: History) -> Iterator[Verdict]:
 def check_reads_are_monotonic(history: History) -> Iterator[Verdict]:
     """Promise 2: no reader gets an older version than it has already received."""
     lookups_by_reader_and_key = defaultdict(list)
-    for lookup in history.lookups:
+    for lookup in history.lookups + history.router_lookups:
         if lookup.status == "FOUND":
             lookups_by_reader_and_key[lookup.router, lookup.key].append(lookup)
     for lookups in lookups_by_reader_and_key.values():

@@ -1,8 +1,9 @@
-"""Reads, backs up and replaces a router's databases."""
+"""Reads, edits, backs up and replaces a router's databases."""
 import sqlite3
 import threading
 from contextlib import closing
 from pathlib import Path
+from typing import Callable
 
 # Byte offsets of the record format in docs/protocol/.
 TYPE_OFFSET = 9
@@ -10,6 +11,10 @@ VERSION = slice(42, 50)
 SERVICE_TYPE = 2
 RECORD_DATABASE = "records.db"
 DATABASES = (RECORD_DATABASE, "state.db")
+SELECT_RECORDS = "SELECT key, value FROM entries WHERE table_name = 'RECORDS'"
+UPDATE_RECORD = "UPDATE entries SET value = ? WHERE table_name = 'RECORDS' AND key = ?"
+
+RecordEditor = Callable[[list[bytes]], list[bytes]]
 
 
 class RecordStore:
@@ -25,9 +30,7 @@ class RecordStore:
         """Returns services' versions by routing key, or None if locked or absent."""
         try:
             with self._lock, closing(self._open_read_only(RECORD_DATABASE)) as database:
-                rows = database.execute(
-                    "SELECT key, value FROM entries WHERE table_name = 'RECORDS'"
-                ).fetchall()
+                rows = database.execute(SELECT_RECORDS).fetchall()
         except sqlite3.OperationalError:
             return None
         return {
@@ -35,6 +38,16 @@ class RecordStore:
             for routing_key, record in rows
             if record[TYPE_OFFSET] == SERVICE_TYPE
         }
+
+    def edit_records(self, editor: RecordEditor) -> None:
+        """Replaces every record. The router must be stopped."""
+        path = self._directory / RECORD_DATABASE
+        with self._lock, closing(sqlite3.connect(path)) as database, database:
+            records = dict(database.execute(SELECT_RECORDS).fetchall())
+            if not records:
+                raise ValueError(f"{path} holds no records, expected some to edit")
+            edited_records = editor(list(records.values()))
+            database.executemany(UPDATE_RECORD, zip(edited_records, records))
 
     def create_backup(self) -> None:
         for name in DATABASES:

@@ -5,6 +5,7 @@ from random import Random
 from typing import Callable
 
 from faults import FaultInjector
+from forgeries import alter_bodies, raise_versions, swap_owners
 from packet_filter import drop_datagrams, match_random
 from record_store import RECORD_DATABASE
 
@@ -50,6 +51,11 @@ def run_overload(injector: FaultInjector, random: Random) -> None:
     injector.overload_routers(injector.get_closest(), 45)
 
 
+def run_forgeries(injector: FaultInjector, random: Random) -> None:
+    for editor in (raise_versions, alter_bodies, swap_owners):
+        injector.forge_records(random.sample(injector.get_closest(), 2), editor, 30)
+
+
 @dataclass
 class Schedule:
     inject_faults: Callable[[FaultInjector, Random], None]
@@ -63,4 +69,5 @@ SCHEDULES = {
     "partitions": Schedule(run_partitions, rotates_keys=False),
     "removal": Schedule(run_removal, rotates_keys=True),
     "overload": Schedule(run_overload, rotates_keys=False, reader_thread_count=256),
+    "forgeries": Schedule(run_forgeries, rotates_keys=False),
 }

@@ -77,6 +77,14 @@ class PromisesTest(unittest.TestCase):
         )
         self.assert_failed_checks(promises.check_reads_are_monotonic)
 
+    def test_version_rollback_of_router_record_fails(self) -> None:
+        self.history.router_keys = ["other"]
+        self.history.router_lookups = [
+            Operation(9, "other", 10, 11, "FOUND", 2),
+            Operation(9, "other", 12, 13, "FOUND", 1),
+        ]
+        self.assert_failed_checks(promises.check_reads_are_monotonic)
+
     def test_stale_replica_fails(self) -> None:
         self.history.snapshots = [create_snapshot(70, 7)]
         self.assert_failed_checks(promises.check_version_is_replaced)
