@@ -65,3 +65,4 @@ each decision; [docs](../docs) has the current ones.
 - [What random scenarios found](random-scenarios.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)
+- [Keeping CI's result a function of the commit](intermittent-tests.md)

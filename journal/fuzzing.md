@@ -1,7 +1,8 @@
 # Fuzzing the parsers and a running network
 
 The targets are in the test package `fuzz` of `netdb-cli`, the only module that sees every parser. `FuzzTargetTest` runs
-them with fixed seeds in `mvn verify`, and `.ci/suites/fuzz SECONDS` runs them under Jazzer.
+them with fixed seeds in `mvn verify`, and `.ci/suites/fuzz SECONDS` runs them under Jazzer. Without `SECONDS`,
+as in CI, Jazzer has a fixed seed too ([why](intermittent-tests.md)).
 
 | Target | Input |
 |---|---|
