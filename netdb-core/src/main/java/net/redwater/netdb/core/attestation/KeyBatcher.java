@@ -20,7 +20,7 @@ final class KeyBatcher {
     /** A last relay replaces or abandons an answer that is later than announced. */
     private static final double COLLECTION_MARGIN = 1.25;
 
-    private record PendingQuery(IncomingRequest request, ProxyQuery query) {}
+    private record PendingQuery(IncomingRequest request, ProxyQuery query, long receivedAtMillis) {}
 
     private final ProxyContext context;
     private final ProxiedKey key;
@@ -45,7 +45,7 @@ final class KeyBatcher {
             request.refuse(new DirectoryReply.Busy(BatchWindow.MAX_MILLIS).encode());
             return;
         }
-        openBatch.add(new PendingQuery(request, query));
+        openBatch.add(new PendingQuery(request, query, context.getMonotonicMillis()));
         int batchSize = openBatch.size();
         if (batchSize == 1) {
             deadlineMillis = context.getMonotonicMillis() + BatchWindow.MAX_MILLIS;
@@ -147,13 +147,10 @@ final class KeyBatcher {
                     ? new byte[0]
                     : key.getRecordBytes(pending.query().knownStamp());
             byte[] answer = new ProxyAnswer(windowMillis, paths.apply(index), attestations, record).encode();
-            context.environment()
-                    .scheduler()
-                    .schedule(context.budget().reserveReplyDelayMillis(pending.query(), answer.length), () -> {
-                        context.budget().releaseQuery();
-                        counter.increment();
-                        pending.request().reply(new byte[0], answer);
-                    });
+            context.answerQueue().addAnswer(pending.receivedAtMillis(), () -> {
+                counter.increment();
+                pending.request().reply(new byte[0], answer);
+            });
         }
     }
 }

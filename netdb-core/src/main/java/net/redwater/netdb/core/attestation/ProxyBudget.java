@@ -16,7 +16,6 @@ final class ProxyBudget {
 
     private static final double PACED_BANDWIDTH_FRACTION = 0.75;
     private static final int ADMISSION_BURST_MILLIS = 400;
-    private static final int PACING_BURST_MILLIS = 30;
     private static final int MAX_PENDING_QUERY_COUNT = 8192;
 
     private final Clock clock;
@@ -24,7 +23,6 @@ final class ProxyBudget {
 
     // Each level is the time in milliseconds that earlier work still takes at its rate.
     private final LeakyBucket admittedWork;
-    private final LeakyBucket pacedWork;
     private final LeakyBucket smallBatches;
     private int pendingQueryCount;
 
@@ -32,7 +30,6 @@ final class ProxyBudget {
         this.clock = clock;
         this.capacity = capacity;
         admittedWork = new LeakyBucket(1, clock.getMonotonicMillis());
-        pacedWork = new LeakyBucket(1, clock.getMonotonicMillis());
         smallBatches = new LeakyBucket(1, clock.getMonotonicMillis());
     }
 
@@ -62,14 +59,12 @@ final class ProxyBudget {
                 clock.getMonotonicMillis());
     }
 
-    /** Returns the delay after which to offer an answer, so that a batch does not queue ahead of other traffic. */
-    long reserveReplyDelayMillis(ProxyQuery query, int answerBytes) {
-        long nowMillis = clock.getMonotonicMillis();
-        pacedWork.addAmount(getPacingMillis(query, answerBytes), nowMillis);
-        return Math.max(0, (long) pacedWork.getLevel(nowMillis) - PACING_BURST_MILLIS);
+    /** Records that other traffic holds up the answers for {@code delayMillis}, for which no query is then admitted. */
+    void recordOtherTraffic(long delayMillis) {
+        admittedWork.addAmount((double) delayMillis, clock.getMonotonicMillis());
     }
 
-    /** Returns the time that an answer of {@code answerBytes} adds to the pacing of its batch. */
+    /** Returns the expected time by which an answer of {@code answerBytes} delays the rest of its batch. */
     double getPacingMillis(ProxyQuery query, int answerBytes) {
         return 1000.0
                 * answerBytes

@@ -17,6 +17,7 @@ record ProxyContext(
         MembershipView membership,
         Channel directChannel,
         ProxyBudget budget,
+        AnswerQueue answerQueue,
         ProxyCounters counters) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.attestation;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -26,13 +27,16 @@ public final class ProxyServer implements RequestHandler {
             NetworkDefinition network,
             MembershipView membership,
             Channel directChannel,
-            KeyCapacity capacity) {
+            KeyCapacity capacity,
+            DoubleSupplier uplinkDelayMillis) {
+        ProxyBudget budget = new ProxyBudget(environment.clock(), capacity);
         context = new ProxyContext(
                 environment,
                 network,
                 membership,
                 directChannel,
-                new ProxyBudget(environment.clock(), capacity),
+                budget,
+                new AnswerQueue(environment, budget, uplinkDelayMillis),
                 ProxyCounters.registerCounters(environment.metrics()));
     }
 

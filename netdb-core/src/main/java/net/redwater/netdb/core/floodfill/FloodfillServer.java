@@ -141,7 +141,8 @@ public final class FloodfillServer implements RequestHandler {
                 store,
                 readinessTracker,
                 new LookupHandler(environment.metrics(), store, readinessTracker, placement, referralPolicy, attester),
-                new ProxyServer(environment, network, membership, directChannel, capacity),
+                new ProxyServer(
+                        environment, network, membership, directChannel, capacity, loadControl::getQueueDelayMillis),
                 new StoreHandler(environment, loadControl, admission, placement, store, flooder),
                 new ReconciliationHandler(environment.crypto(), placement, store));
     }
