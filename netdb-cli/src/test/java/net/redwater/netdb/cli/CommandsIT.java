@@ -124,7 +124,10 @@ final class CommandsIT {
                     "the router has started",
                     () -> Files.readString(router.stderrFile()).contains("HTTP API"));
 
-            assertThat(temporaryDirectory).isEmptyDirectory();
+            // Cryptographic libraries are unpacked on first use, which need not precede the start of the API.
+            router.waitUntil(
+                    "its temporary directory is empty",
+                    () -> temporaryDirectory.toFile().list().length == 0);
         }
     }
 
