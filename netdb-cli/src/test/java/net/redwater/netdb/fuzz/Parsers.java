@@ -38,6 +38,7 @@ final class Parsers {
                     "core.membership.poll.Vote#decode",
                     "core.membership.roster.Roster#decodeMembers",
                     "core.membership.roster.RosterDelta#decode",
+                    "core.membership.roster.RosterSketch#read",
                     "core.membership.admission.Enrollment$StoredEntry#decode",
                     "core.membership.admission.FormerMembers$FormerMember#decode",
                     "core.tunnel.FirstHop#read",

@@ -171,12 +171,12 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public boolean isReadable() {
-        return latestPollFailed || isReady();
+        return (latestPollFailed && !refresher.isThrottled()) || isReady();
     }
 
     @Override
     public boolean isIsolated() {
-        return connectivity.isIsolated();
+        return connectivity.isIsolated() || refresher.isThrottled();
     }
 
     @Override
@@ -194,6 +194,7 @@ public final class Membership implements MembershipView, RequestHandler {
         ByteReader reader = RequestType.createReader(request.getPayload());
         switch (MembershipMessage.read(reader)) {
             case POLL -> server.handlePoll(request, reader, isIsolated());
+            case GET_DELTA -> server.handleDeltaRequest(request, reader);
             case GET_MANIFEST -> server.handleManifestRequest(request, reader);
             case GET_PAGE -> server.handlePageRequest(request, reader);
             case PROBE -> handleProbe(request);
@@ -241,7 +242,7 @@ public final class Membership implements MembershipView, RequestHandler {
         }
         if (delta != null && connectivity.isIsolated()) {
             connectivity.takeCensus();
-        } else if (!result.majorityReplied()) {
+        } else if (!result.availability().majorityReplied() && !refresher.isThrottled()) {
             connectivity.checkConnectivity();
         }
     }

@@ -169,10 +169,7 @@ class BootstrapTest {
         // Meanwhile all seeds and most other floodfills have been replaced.
         List<MembershipRouter> floodfills = new ArrayList<>(cluster.getRouters(5, 8));
         IntStream.range(0, 7).forEach(index -> floodfills.add(cluster.addRouter()));
-        FloodfillTable table = FloodfillTable.of(floodfills.stream()
-                .map(router -> new Floodfill(router.getContact(), 0))
-                .toList());
-        floodfills.forEach(router -> router.start(membership -> membership.importTable(table, true)));
+        MembershipCluster.startAsTable(floodfills);
         cluster.waitForAgreement(10, 2000);
 
         suspended.resume();

@@ -19,6 +19,7 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.TestHost;
@@ -66,6 +67,15 @@ final class MembershipCluster {
         cluster.routers.forEach(MembershipRouter::start);
         cluster.waitUntilAll(MembershipRouter::isOperational, 2000);
         return cluster;
+    }
+
+    /** Starts {@code floodfills} with an imported table that lists them all, and returns it. */
+    static FloodfillTable startAsTable(List<MembershipRouter> floodfills) {
+        FloodfillTable table = FloodfillTable.of(floodfills.stream()
+                .map(router -> new Floodfill(router.getContact(), 0))
+                .toList());
+        floodfills.forEach(router -> router.start(membership -> membership.importTable(table, true)));
+        return table;
     }
 
     MembershipRouter addRouter() {

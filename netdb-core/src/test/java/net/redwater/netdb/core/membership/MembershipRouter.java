@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -96,6 +97,16 @@ final class MembershipRouter {
         };
     }
 
+    /** Passes the requests of {@code type} to {@code observer} before they are answered honestly. */
+    void observeRequests(Consumer<IncomingRequest> observer, MembershipMessage type) {
+        overrideHandler(
+                request -> {
+                    observer.accept(request);
+                    membership.handleRequest(request);
+                },
+                type);
+    }
+
     void restoreHandler() {
         handlerDecorator = UnaryOperator.identity();
     }
@@ -153,20 +164,28 @@ final class MembershipRouter {
 
     private Environment createPausableEnvironment() {
         Environment base = host.getEnvironment();
-        Scheduler scheduler = (delayMillis, task) -> {
-            boolean[] cancelled = {false};
-            Cancellable timer = base.scheduler()
-                    .schedule(
-                            delayMillis,
-                            () -> runUnlessPaused(() -> {
-                                if (!cancelled[0]) {
-                                    task.run();
-                                }
-                            }));
-            return () -> {
-                cancelled[0] = true;
-                timer.cancel();
-            };
+        Scheduler scheduler = new Scheduler() {
+            @Override
+            public long getLagMillis() {
+                return base.scheduler().getLagMillis();
+            }
+
+            @Override
+            public Cancellable schedule(long delayMillis, Runnable task) {
+                boolean[] cancelled = {false};
+                Cancellable timer = base.scheduler()
+                        .schedule(
+                                delayMillis,
+                                () -> runUnlessPaused(() -> {
+                                    if (!cancelled[0]) {
+                                        task.run();
+                                    }
+                                }));
+                return () -> {
+                    cancelled[0] = true;
+                    timer.cancel();
+                };
+            }
         };
         return new Environment(
                 base.clock(),

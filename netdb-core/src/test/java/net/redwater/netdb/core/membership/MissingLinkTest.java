@@ -53,12 +53,7 @@ class MissingLinkTest {
         ByteWriter payload = MembershipMessage.PROBE_INDIRECTLY.createWriter().writeU8(32);
         for (MembershipRouter target : cluster.getRouters(1, 33)) {
             payload.writeLong(target.getContact().getPosition());
-            target.overrideHandler(
-                    request -> {
-                        probeSources.add(request.getSource());
-                        target.getMembership().handleRequest(request);
-                    },
-                    MembershipMessage.PROBE);
+            target.observeRequests(request -> probeSources.add(request.getSource()), MembershipMessage.PROBE);
         }
 
         for (int index = 0; index < 50; index++) {

@@ -23,7 +23,10 @@ final class DepartureTracker {
     private static final long MIN_SILENCE_MILLIS = 30_000;
 
     private static final int MIN_FAILURE_COUNT = 3;
-    private static final long PROBE_INTERVAL_MILLIS = 25_000;
+    /** Under heavy loss or overload, a longer wait for the second probe would let each false report cause several others. */
+    private static final long SECOND_PROBE_DELAY_MILLIS = 3000;
+
+    private static final long PROBE_INTERVAL_MILLIS = 40_000;
     private static final long FINAL_PROBE_INTERVAL_MILLIS = 8000;
     private static final long MAX_EVIDENCE_AGE_MILLIS = 12_000;
     private static final int MAX_PROBES_PER_TICK = 64;
@@ -116,10 +119,9 @@ final class DepartureTracker {
                 .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
         List<Suspect> dueSuspects = new ArrayList<>();
         for (Suspect suspect : suspects.values()) {
-            boolean removalNear = removalAllowed && isRemovalNear(suspect);
-            long intervalMillis = removalNear ? FINAL_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
+
             if (!suspect.cleared
-                    && nowMillis - suspect.probeMillis >= intervalMillis
+                    && nowMillis - suspect.probeMillis >= getProbeIntervalMillis(suspect, removalAllowed)
                     && dueSuspects.size() < MAX_PROBES_PER_TICK) {
                 suspect.probeMillis = nowMillis;
                 dueSuspects.add(suspect);
@@ -181,6 +183,13 @@ final class DepartureTracker {
     /** Returns the members that have failed several probes in a row. */
     List<Member> getSilentMembers() {
         return findMembers(suspect -> true);
+    }
+
+    private long getProbeIntervalMillis(Suspect suspect, boolean removalAllowed) {
+        if (suspect.failureCount == 1) {
+            return SECOND_PROBE_DELAY_MILLIS;
+        }
+        return removalAllowed && isRemovalNear(suspect) ? FINAL_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
     }
 
     private boolean isRemovalNear(Suspect suspect) {

@@ -44,6 +44,11 @@ public final class RosterPoll {
         FRESH_MAJORITY
     }
 
+    /** How the sample responded. */
+    public record Availability(boolean anyReplied, boolean majorityReplied, boolean overloaded) {
+        static final Availability NONE = new Availability(false, false, false);
+    }
+
     /**
      * The outcome of a poll.
      *
@@ -51,14 +56,14 @@ public final class RosterPoll {
      * @param large whether {@code delta} changes a large share of the roster
      * @param contested whether {@code delta} has a change that is not unanimous
      * @param conclusive false if a single liar may have kept changes out of {@code delta}
-     * @param majorityReplied whether most of the sample was reachable
+     *
      */
     public record Result(
             @Nullable RosterDelta delta,
             boolean large,
             boolean contested,
             boolean conclusive,
-            boolean majorityReplied,
+            Availability availability,
             long startMonotonicMillis) {
         /** Returns this result with only the changes that {@code later} has too, or a failure if that poll failed. */
         Result intersectWith(Result later) {
@@ -69,7 +74,7 @@ public final class RosterPoll {
                             large,
                             false,
                             conclusive,
-                            majorityReplied,
+                            availability,
                             startMonotonicMillis);
         }
     }
@@ -86,7 +91,7 @@ public final class RosterPoll {
     private final Map<VoteTally.Ballot, RosterDownload> downloads = new LinkedHashMap<>();
     private Cancellable request = Cancellable.NONE;
     private boolean responded;
-    private boolean majorityReplied;
+    private Availability availability = Availability.NONE;
 
     public RosterPoll(MembershipContext context, LocalRoster local, Consumer<Result> callback) {
 
@@ -126,8 +131,14 @@ public final class RosterPoll {
 
     private void handleResponse(Response response, PeerSample sample, Requirement requirement) {
         responded = true;
-        majorityReplied = response.replies().size() >= sample.getMajorityCount();
         List<ReceivedVote> votes = decodeVotes(response);
+        long overloadedCount =
+                votes.stream().filter(received -> received.vote().overloaded()).count();
+        int refusalCount = response.refusals().size();
+        availability = new Availability(
+                !response.replies().isEmpty(),
+                response.replies().size() >= sample.getMajorityCount(),
+                2 * (overloadedCount + refusalCount) > votes.size() + refusalCount);
         List<ReceivedVote> freshVotes =
                 votes.stream().filter(received -> received.vote().fresh()).toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();
@@ -160,8 +171,7 @@ public final class RosterPoll {
     private List<ReceivedVote> decodeVotes(Response response) {
         List<ReceivedVote> votes = new ArrayList<>();
         for (Response.Reply reply : response.replies()) {
-            boolean refused = reply.payload().length == 0;
-            Vote vote = refused ? null : context.decodeOrNull(() -> Vote.decode(reply.payload()));
+            Vote vote = Vote.fromReply(context, reply);
             if (vote != null) {
                 votes.add(new ReceivedVote(reply, vote));
                 context.clockOffsets().addPollSample(startWallMillis - vote.wallMillis());
@@ -203,14 +213,13 @@ public final class RosterPoll {
     }
 
     private void startDownload(VoteTally.Ballot ballot) {
-        RosterDownload download =
-                new RosterDownload(context, ballot, tally.getVoters(), tally.getKnownRosters(), roster -> {
-                    downloads.remove(ballot);
-                    if (roster != null) {
-                        tally.addRoster(roster);
-                    }
-                    advanceDownloads(MAX_CONCURRENT_DOWNLOADS);
-                });
+        RosterDownload download = new RosterDownload(context, tally, ballot, roster -> {
+            downloads.remove(ballot);
+            if (roster != null) {
+                tally.addRoster(roster);
+            }
+            advanceDownloads(MAX_CONCURRENT_DOWNLOADS);
+        });
         downloads.put(ballot, download);
         download.start();
     }
@@ -227,6 +236,6 @@ public final class RosterPoll {
         boolean contested =
                 delta != null && !delta.changes().isEmpty() && !tally.isUnanimous(delta, MIN_UNANIMOUS_VOTER_COUNT);
         boolean conclusive = outcome != null && outcome.conclusive();
-        callback.accept(new Result(delta, large, contested, conclusive, majorityReplied, startMonotonicMillis));
+        callback.accept(new Result(delta, large, contested, conclusive, availability, startMonotonicMillis));
     }
 }

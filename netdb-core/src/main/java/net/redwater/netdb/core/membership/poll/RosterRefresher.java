@@ -36,15 +36,23 @@ public final class RosterRefresher {
     private final MembershipContext context;
     private final LocalRoster local;
     private final Consumer<RosterPoll.Result> resultListener;
+    private final JoinThrottle joinThrottle;
     private @Nullable RosterPoll poll;
     private Cancellable timer = Cancellable.NONE;
     private int failureCount;
+    private boolean throttled;
 
     public RosterRefresher(MembershipContext context, LocalRoster local, Consumer<RosterPoll.Result> resultListener) {
 
         this.context = context;
         this.local = local;
         this.resultListener = resultListener;
+        joinThrottle = new JoinThrottle(context, this::startAttempt);
+    }
+
+    /** Returns whether this router is new and must leave the seeds alone, because they are silent or overloaded. */
+    public boolean isThrottled() {
+        return throttled;
     }
 
     /** Polls at once, and periodically from then on. */
@@ -56,15 +64,19 @@ public final class RosterRefresher {
     }
 
     private void startAttempt() {
-        LocalRoster.Origin origin = local.getOrigin();
-        boolean seedsFirst = origin == LocalRoster.Origin.FOUNDERS || origin == LocalRoster.Origin.PARTIAL_IMPORT;
-        if (!local.isFresh() && seedsFirst == (failureCount % 2 == 0)) {
+
+        if (!local.isFresh() && lacksTable() == (failureCount % 2 == 0)) {
             pollSeeds();
-        } else if (failureCount == 0 && (local.isFresh() || origin == LocalRoster.Origin.IMPORT)) {
+        } else if (failureCount == 0 && (local.isFresh() || local.getOrigin() == LocalRoster.Origin.IMPORT)) {
             pollNarrowly(this::handleNarrowResult);
         } else {
             pollWidely();
         }
+    }
+
+    private boolean lacksTable() {
+        return local.getOrigin() == LocalRoster.Origin.FOUNDERS
+                || local.getOrigin() == LocalRoster.Origin.PARTIAL_IMPORT;
     }
 
     private void pollSeeds() {
@@ -105,12 +117,13 @@ public final class RosterRefresher {
     private void startPoll(
             PeerSample sample, RosterPoll.Requirement requirement, Consumer<RosterPoll.Result> callback) {
         timer.cancel();
+        joinThrottle.cancelWait();
         poll = new RosterPoll(context, local, callback);
         poll.start(sample, requirement, getTimeoutMillis());
     }
 
     private int getTimeoutMillis() {
-        if (local.isFresh()) {
+        if (local.isFresh() || throttled) {
             return TIMEOUT_MILLIS;
         }
         return isBackingOff() ? Request.MAX_TIMEOUT_MILLIS : SHORT_TIMEOUT_MILLIS;
@@ -141,7 +154,13 @@ public final class RosterRefresher {
     private void handleResult(RosterPoll.Result result) {
         poll = null;
         failureCount = result.delta() == null ? failureCount + 1 : 0;
-        timer = context.schedule(getDelayMillis(result), this::startAttempt);
+        throttled =
+                result.delta() == null && lacksTable() && joinThrottle.isNeeded(failureCount, result.availability());
+        if (throttled) {
+            joinThrottle.waitForCapacity(result.availability().overloaded());
+        } else {
+            timer = context.schedule(getDelayMillis(result), this::startAttempt);
+        }
         resultListener.accept(result);
     }
 

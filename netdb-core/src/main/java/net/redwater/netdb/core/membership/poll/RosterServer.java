@@ -5,6 +5,8 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.roster.RosterSketch;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
@@ -40,11 +42,21 @@ public final class RosterServer {
         }
         Vote vote = new Vote(
                 local.isFresh() && !isolated,
+                context.environment().scheduler().isOverloaded(),
                 context.getWallMillis(),
                 roster.getDigest(),
                 roster.getPageCount(),
                 baseIndex);
-        request.reply(vote.encode(), base == null ? null : encodeDelta(base, roster));
+        request.reply(
+                vote.encode(), base == null ? null : encodeDelta(context.cache().getDelta(base, roster)));
+    }
+
+    public void handleDeltaRequest(IncomingRequest request, ByteReader reader) {
+        Roster version = findVersion(reader.readLong());
+        RosterSketch sketch = RosterSketch.read(reader);
+        reader.requireEnd();
+        RosterDelta delta = version == null ? null : sketch.findDelta(context.getCrypto(), version);
+        replyWithAttachment(request, delta == null ? null : encodeDelta(delta));
     }
 
     public void handleManifestRequest(IncomingRequest request, ByteReader reader) {
@@ -63,18 +75,22 @@ public final class RosterServer {
     public void handlePageRequest(IncomingRequest request, ByteReader reader) {
         Digest pageDigest = Digest.read(reader);
         reader.requireEnd();
-        byte[] page = Roster.findPage(local.getVersions(), pageDigest);
-        if (page == null) {
+        replyWithAttachment(request, Roster.findPage(local.getVersions(), pageDigest));
+    }
+
+    /** Refuses {@code request} if {@code attachment} is null. */
+    private static void replyWithAttachment(IncomingRequest request, byte @Nullable [] attachment) {
+        if (attachment == null) {
             request.refuse(MembershipMessage.EMPTY_PAYLOAD);
         } else {
-            request.reply(MembershipMessage.EMPTY_PAYLOAD, page);
+            request.reply(MembershipMessage.EMPTY_PAYLOAD, attachment);
         }
     }
 
     /** Returns null if there is no change, or if the requester has to download the changed pages instead. */
-    private byte @Nullable [] encodeDelta(Roster base, Roster roster) {
-        byte[] delta = context.cache().getDelta(base, roster).encode();
-        return delta.length == 0 || delta.length > Request.MAX_BLOB_BYTES ? null : delta;
+    private static byte @Nullable [] encodeDelta(RosterDelta delta) {
+        byte[] bytes = delta.encode();
+        return bytes.length == 0 || bytes.length > Request.MAX_BLOB_BYTES ? null : bytes;
     }
 
     private @Nullable Roster findVersion(long digestPrefix) {

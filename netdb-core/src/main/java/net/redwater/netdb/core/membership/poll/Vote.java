@@ -1,23 +1,29 @@
 package net.redwater.netdb.core.membership.poll;
 
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to a poll.
  *
  * @param fresh whether the voter is ready and not isolated
+ * @param overloaded whether the voter's processor is behind with its work
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  */
-public record Vote(boolean fresh, long wallMillis, Digest rosterDigest, int pageCount, int baseIndex) {
+public record Vote(
+        boolean fresh, boolean overloaded, long wallMillis, Digest rosterDigest, int pageCount, int baseIndex) {
     public static Vote decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Vote vote = new Vote(
+                reader.readBoolean(),
                 reader.readBoolean(),
                 Member.readTime(reader),
                 Digest.read(reader),
@@ -31,9 +37,17 @@ public record Vote(boolean fresh, long wallMillis, Digest rosterDigest, int page
         return vote;
     }
 
+    /** Returns null if {@code reply} is a refusal or malformed. */
+    static @Nullable Vote fromReply(MembershipContext context, Response.Reply reply) {
+        return reply.payload().length == 0 ? null : context.decodeOrNull(() -> decode(reply.payload()));
+    }
+
     public byte[] encode() {
         return rosterDigest
-                .write(new ByteWriter().writeBoolean(fresh).writeLong(wallMillis))
+                .write(new ByteWriter()
+                        .writeBoolean(fresh)
+                        .writeBoolean(overloaded)
+                        .writeLong(wallMillis))
                 .writeU16(pageCount)
                 .writeU8(baseIndex)
                 .toByteArray();

@@ -56,6 +56,10 @@ final class VoteTally {
         return knownRosters.containsKey(rosterDigest);
     }
 
+    Roster getBase() {
+        return base;
+    }
+
     List<Roster> getKnownRosters() {
         return List.copyOf(knownRosters.values());
     }

@@ -34,6 +34,7 @@ public final class Roster {
     private final Digest digest;
     private final long[] activationTimes;
     private volatile byte @Nullable [] encoding;
+    private volatile @Nullable RosterSketch sketch;
 
     /** {@code sortedMembers} must be in strictly increasing order of unsigned position. */
     public Roster(CryptoSuite crypto, List<Member> sortedMembers) {
@@ -85,6 +86,16 @@ public final class Roster {
             encoding = bytes;
         }
         return bytes;
+    }
+
+    /** Computed on first use, because only rosters without a common recent version are compared by their sketches. */
+    public RosterSketch getSketch(CryptoSuite crypto) {
+        RosterSketch computed = sketch;
+        if (computed == null) {
+            computed = RosterSketch.compute(crypto, members);
+            sketch = computed;
+        }
+        return computed;
     }
 
     /** Returns the encoded page with {@code pageDigest}, or null if none of {@code rosters} has it. */

@@ -1,8 +1,10 @@
 package net.redwater.netdb.core.membership.state;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Channel;
@@ -73,21 +75,30 @@ public record MembershipContext(
     public Cancellable sendToAll(
             List<Contact> peers, byte[] payload, int replyCount, int timeoutMillis, Consumer<Response> callback) {
         List<Request.Target> targets = Request.Target.createAll(peers, payload);
-        List<Request.CompletionRule> rules = replyCount >= peers.size()
-                ? List.of()
-                : List.of(new Request.CompletionRule(-1 >>> (Integer.SIZE - peers.size()), replyCount));
+        List<Request.CompletionRule> rules = createRules(peers.size(), replyCount);
         int attachmentLimit = Math.min(peers.size(), MAX_ATTACHMENT_COUNT);
         return channel.send(new Request(targets, rules, attachmentLimit, null, false, timeoutMillis), callback);
     }
 
     /** Asks {@code peer} for an attachment. {@code callback} gets an empty array if none arrives. */
     public Cancellable fetchAttachment(Contact peer, byte[] payload, int timeoutMillis, Consumer<byte[]> callback) {
-        return channel.send(Request.createSingle(peer, payload, timeoutMillis), response -> {
-            byte[] attachment = response.replies().isEmpty()
-                    ? null
-                    : response.replies().get(0).attachment();
-            callback.accept(attachment == null ? MembershipMessage.EMPTY_PAYLOAD : attachment);
-        });
+        return fetchAttachment(List.of(peer), payload, timeoutMillis, callback);
+    }
+
+    /** Asks the first of {@code sources} for an attachment, and the others in turn if replies are late or refusals. */
+    public Cancellable fetchAttachment(
+            List<Contact> sources, byte[] payload, int timeoutMillis, Consumer<byte[]> callback) {
+        List<Request.Target> targets = IntStream.range(0, sources.size())
+                .mapToObj(index -> new Request.Target(sources.get(index), payload, index > 0))
+                .toList();
+        Request request = new Request(targets, createRules(sources.size(), 1), 1, null, false, timeoutMillis);
+        return channel.send(
+                request,
+                response -> callback.accept(response.replies().stream()
+                        .map(Response.Reply::attachment)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(MembershipMessage.EMPTY_PAYLOAD)));
     }
 
     /** Returns the result of {@code decoder}, or null if its input is malformed: such a reply counts as silence. */
@@ -109,5 +120,11 @@ public record MembershipContext(
     /** Returns up to {@code count} distinct random elements, in time proportional to {@code count}. */
     public <T> List<T> drawSample(List<T> elements, int count) {
         return RandomSelection.selectElements(environment.random(), elements, count);
+    }
+
+    private static List<Request.CompletionRule> createRules(int targetCount, int replyCount) {
+        return replyCount >= targetCount
+                ? List.of()
+                : List.of(new Request.CompletionRule(-1 >>> (Integer.SIZE - targetCount), replyCount));
     }
 }

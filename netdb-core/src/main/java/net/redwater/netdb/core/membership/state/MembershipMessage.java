@@ -14,7 +14,8 @@ public enum MembershipMessage {
     GET_GOSSIP,
     GET_ANNOUNCEMENTS,
     ANNOUNCE,
-    PROBE_INDIRECTLY;
+    PROBE_INDIRECTLY,
+    GET_DELTA;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

@@ -1,0 +1,74 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import org.junit.jupiter.api.Test;
+
+/** What a new router costs the seeds, which all new routers share. */
+class MassJoinTest {
+    private static final int SEED_COUNT = 3;
+
+    private final MembershipCluster cluster = new MembershipCluster(SEED_COUNT);
+    private final List<MembershipRouter> seeds = cluster.getRouters(0, SEED_COUNT);
+
+    @Test
+    void newRouterTakesMostPagesFromOtherFloodfillsAndAcceptsNoFalseOne() {
+        IntStream.range(SEED_COUNT, 400).forEach(index -> cluster.addRouter());
+        List<MembershipRouter> floodfills = cluster.getRouters(0, 400);
+        FloodfillTable table = MembershipCluster.startAsTable(floodfills);
+        cluster.waitForAgreement(400, 2000);
+        List<IncomingRequest> pageRequests = new ArrayList<>();
+        seeds.forEach(seed -> seed.observeRequests(pageRequests::add, MembershipMessage.GET_PAGE));
+
+        cluster.waitUntil(cluster.addRouter().start()::isOperational, 3000);
+
+        assertThat(pageRequests).hasSizeBetween(1, 3);
+
+        cluster.getRouters(SEED_COUNT, 400)
+                .forEach(liar -> liar.overrideHandler(
+                        request -> request.reply(MembershipMessage.EMPTY_PAYLOAD, new byte[87]),
+                        MembershipMessage.GET_PAGE));
+        MembershipRouter joiner = cluster.addRouter().start();
+        cluster.waitUntil(joiner::isOperational, 3000);
+
+        assertThat(joiner.getFloodfills()).isEqualTo(table.getFloodfills());
+    }
+
+    @Test
+    void newRouterSendsSilentSeedsUnderTwoDatagramsASecond() {
+        MembershipRouter joiner = cluster.addRouter().start();
+
+        cluster.advanceTime(30_000);
+
+        assertThat(countSentDatagrams(joiner)).isBetween(15L, 59L);
+        assertThat(joiner.getMembership().isIsolated()).isTrue();
+        assertThat(joiner.getMembership().isReadable()).isFalse();
+    }
+
+    @Test
+    void newRoutersBackOffFromOverloadedSeedsButAreNotKeptOut() {
+        List<MembershipRouter> joiners = IntStream.range(0, 20)
+                .mapToObj(index -> cluster.addRouter().start())
+                .toList();
+        cluster.advanceTime(2000);
+        cluster.getNetwork().getScheduler().setLagMillis(100);
+        seeds.forEach(MembershipRouter::start);
+
+        cluster.advanceTime(5000);
+
+        assertThat(joiners).filteredOn(MembershipRouter::isOperational).hasSizeLessThan(5);
+        cluster.waitForAgreement(SEED_COUNT, 240_000);
+    }
+
+    private long countSentDatagrams(MembershipRouter router) {
+        return cluster.getNetwork().getCapturedDatagrams().stream()
+                .filter(datagram -> datagram.source().equals(router.getHost().getEndpoint()))
+                .count();
+    }
+}
