@@ -3,9 +3,9 @@
 CI once failed on code that had passed before: routers that started together raced on SQLite's native library in the shared
 temporary directory. Every test and suite that uses real time, sockets, processes or downloads was then read for races.
 
-## Causes found by reading
+## Causes
 
-None of these showed in a run. The estimates are calculated.
+Only the last showed in a run. The others were found by reading, and the 1.4% is calculated.
 
 | Cause | Chance | Fix |
 |---|---|---|
@@ -14,6 +14,7 @@ None of these showed in a run. The estimates are calculated.
 | Jazzer ran for 20 s from a random seed, so a rare defect would fail an unrelated commit. | Unknown. | CI uses a fixed seed and input count. Exploration is `.ci/suites/fuzz SECONDS`. |
 | The embedding suite downloaded all plugins and dependencies into an empty repository. | That of one failed download. | It links to the groups in `~/.m2`. |
 | The namespace suite looked up a router as soon as it was healthy, which does not imply that its record is saved. | Low: three commands ran in between. | It waits until that router finds its own record. |
+| The multi-host suite's fixed ports were in the range of `LoopbackPorts`. | Only beside a devnet. | They are below it. Two copies of the suite still collide. |
 
 Two other fixes for the ports were not built. Binding port 0 is impossible, because the network file lists the founders' ports
 before they start. A loopback address per devnet works on Linux, but not on macOS.
