@@ -61,8 +61,7 @@ final class TunnelMonitor {
         this.listener = listener;
         roundTrip = new TunnelRoundTrip(buildMillis);
         timer = new DeadlineTimer(environment, this::handleTimeout);
-        lossDetector =
-                new CellLossDetector(environment.scheduler(), this::getAnswerTimeoutMillis, this::handleCellLoss);
+        lossDetector = new CellLossDetector(environment, this::getAnswerTimeoutMillis, this::handleCellLoss);
         drawIdleInterval();
         resetHealth();
     }
