@@ -16,7 +16,7 @@ final class AttemptScheduler {
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long RETRY_DELAY_MILLIS = 400;
     private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
-    private static final int MAX_ATTEMPT_COUNT = 24;
+    private static final int MAX_ATTEMPT_COUNT = 32;
 
     private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
@@ -31,6 +31,11 @@ final class AttemptScheduler {
 
         /** Returns how long the last relay usually takes; after that and the round trip, the attempt is hedged. */
         long getHedgeDelayMillis(Attempt attempt);
+
+        /** Returns whether the replicas can bear the concurrent attempts of {@link FastHedging}. */
+        default boolean allowsFastHedging() {
+            return false;
+        }
 
         /** Returns the monotonic time before which no attempt may start, whatever its cause. */
         default long getEarliestAttemptMillis() {
@@ -53,6 +58,7 @@ final class AttemptScheduler {
     private final Operation operation;
     private final SentAttempts attempts;
     private final AttemptThrottle throttle;
+    private final FastHedging fastHedging;
     private Cancellable demand = Cancellable.NONE;
     private Cancellable attemptTimer = Cancellable.NONE;
     private Cancellable deadlineTimer = Cancellable.NONE;
@@ -65,6 +71,8 @@ final class AttemptScheduler {
         this.operation = operation;
         attempts = new SentAttempts(context.tunnels(), context.membership());
         throttle = new AttemptThrottle(context.environment(), context.retryBudget());
+        fastHedging =
+                new FastHedging(context, attempts, () -> throttle.hasSeenOverload() || !operation.allowsFastHedging());
     }
 
     void start(long deadlineMillis) {
@@ -119,8 +127,9 @@ final class AttemptScheduler {
 
     /** A proxy attempt is hedged only after seconds, but the pool withdraws a broken tunnel much earlier. */
     private void handlePoolChange() {
-        boolean attemptLost = attempts.getCount() < MAX_ATTEMPT_COUNT && attempts.isLatestLost();
-        if (!stopped && (waitingForTunnel || attemptLost)) {
+        boolean attemptDue = attempts.getCount() < MAX_ATTEMPT_COUNT
+                && (fastHedging.isActive() ? !attempts.findUnusedTunnels().isEmpty() : attempts.isLatestLost());
+        if (!stopped && (waitingForTunnel || attemptDue)) {
             sendAttempt();
         }
     }
@@ -134,11 +143,18 @@ final class AttemptScheduler {
             scheduleAttempt(context.environment().random().nextLong(RETRY_DELAY_MILLIS));
             return;
         }
-        Tunnel tunnel = operation.isTableUsable() ? attempts.selectTunnel() : null;
+        boolean fastHedge = fastHedging.isActive();
+        Tunnel tunnel = operation.isTableUsable()
+                ? attempts.selectTunnel(
+                        fastHedge ? fastHedging.getTunnels() : context.tunnels().getTunnels())
+                : null;
         waitingForTunnel = tunnel == null;
         if (tunnel == null) {
             scheduleAttempt(POLL_INTERVAL_MILLIS);
         } else if (throttle.acquireAttempt(attempts.getCount())) {
+            if (fastHedge) {
+                context.fastHedgeBudget().recordHedge();
+            }
             sendRequest(attempts.addAttempt(tunnel, context.getMonotonicMillis()));
         } else {
             scheduleAttempt(RETRY_DELAY_MILLIS);
@@ -152,11 +168,12 @@ final class AttemptScheduler {
             scheduleRetry(0);
             return;
         }
-        scheduleAttempt(attempt.hedgeRoundTripMillis()
+        attempts.sendRequest(attempt, request, response -> handleResponse(attempt, request, response));
+        long hedgeDelayMillis = attempt.hedgeRoundTripMillis()
                 + operation.getHedgeDelayMillis(attempt)
                 + context.environment().scheduler().estimateQueueingMillis(TunnelLimits.RELAY_COUNT)
-                + attempt.index() * POLL_INTERVAL_MILLIS);
-        attempts.sendRequest(attempt, request, response -> handleResponse(attempt, request, response));
+                + attempt.index() * POLL_INTERVAL_MILLIS;
+        scheduleAttempt(fastHedging.limitHedgeDelay(hedgeDelayMillis));
     }
 
     private void handleResponse(Attempt attempt, Request request, Response response) {

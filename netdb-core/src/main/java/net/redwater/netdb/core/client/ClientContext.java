@@ -19,6 +19,7 @@ record ClientContext(
         RecordValidator validator,
         TunnelPool tunnels,
         RetryBudget retryBudget,
+        FastHedgeBudget fastHedgeBudget,
         WorkBudget workBudget,
         HotKeys hotKeys,
         RetainedRecords retainedRecords) {

@@ -60,6 +60,7 @@ public final class ClientFactory {
                 validator,
                 tunnels,
                 new RetryBudget(environment.clock()),
+                new FastHedgeBudget(environment.clock()),
                 new WorkBudget(environment.clock()),
                 new HotKeys(environment),
                 new RetainedRecords());

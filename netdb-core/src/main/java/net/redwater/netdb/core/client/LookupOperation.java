@@ -91,6 +91,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     @Override
+    public boolean allowsFastHedging() {
+        return !context.hotKeys().getReferral(target.getKey()).isHot() && !states.areOverloaded(getGroups());
+    }
+
+    @Override
     public long getEarliestAttemptMillis() {
         return proxyAttempts.getEarliestAttemptMillis();
     }

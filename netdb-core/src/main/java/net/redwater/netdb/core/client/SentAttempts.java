@@ -38,7 +38,9 @@ final class SentAttempts {
     }
 
     void sendRequest(Attempt attempt, Request request, Consumer<Response> callback) {
-        attempts.get(attempt.index()).request = attempt.tunnel().send(request, response -> {
+        SentAttempt sent = attempts.get(attempt.index());
+        sent.overdueMillis = attempt.startMillis() + attempt.hedgeRoundTripMillis() + request.timeoutMillis();
+        sent.request = attempt.tunnel().send(request, response -> {
             markAnswered(attempt);
             callback.accept(response);
         });
@@ -52,6 +54,27 @@ final class SentAttempts {
         attempts.forEach(sent -> sent.request.cancel());
     }
 
+    /**
+     * Returns the earliest time at which an unanswered attempt is overdue, or {@code Long.MAX_VALUE}. The last relay responds
+     * by then whatever the floodfills do, so a tunnel has lost or delayed that attempt.
+     */
+    long getOverdueMillis() {
+        long overdueMillis = Long.MAX_VALUE;
+        for (SentAttempt sent : attempts) {
+            if (!sent.answered) {
+                overdueMillis = Math.min(overdueMillis, sent.overdueMillis);
+            }
+        }
+        return overdueMillis;
+    }
+
+    /** Returns the pool's tunnels that no attempt has used, including the withheld ones. */
+    List<Tunnel> findUnusedTunnels() {
+        List<Tunnel> tunnels = new ArrayList<>(pool.getAllTunnels());
+        attempts.forEach(sent -> tunnels.remove(sent.tunnel));
+        return tunnels;
+    }
+
     /** Returns whether the latest attempt awaits a response through a tunnel that the pool has withdrawn. */
     boolean isLatestLost() {
         if (attempts.isEmpty()) {
@@ -61,12 +84,12 @@ final class SentAttempts {
         return !latest.answered && !pool.getTunnels().contains(latest.tunnel);
     }
 
-    /** Returns the pool's first tunnel among those that have the least in common with earlier attempts. */
+    /** Returns the first of {@code tunnels} among those that have the least in common with earlier attempts. */
     @Nullable
-    Tunnel selectTunnel() {
+    Tunnel selectTunnel(List<Tunnel> tunnels) {
         Tunnel selected = null;
         int selectedPenalty = Integer.MAX_VALUE;
-        for (Tunnel tunnel : pool.getTunnels()) {
+        for (Tunnel tunnel : tunnels) {
             int penalty = 0;
             for (SentAttempt sent : attempts) {
                 penalty += sent.getPenalty(tunnel) + (shareFloodfillFirstHop(sent.tunnel, tunnel) ? 1 : 0);
@@ -102,6 +125,7 @@ final class SentAttempts {
     private static final class SentAttempt {
         final Tunnel tunnel;
         Cancellable request = Cancellable.NONE;
+        long overdueMillis = Long.MAX_VALUE;
         boolean answered;
 
         SentAttempt(Tunnel tunnel) {

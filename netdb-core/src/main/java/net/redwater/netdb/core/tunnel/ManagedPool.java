@@ -68,6 +68,11 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
                 reliable.removeIf(OriginTunnel::isUnreliable) && areSufficient(reliable) ? reliable : usable);
     }
 
+    @Override
+    public List<Tunnel> getAllTunnels() {
+        return Collections.unmodifiableList(ranking.getTunnels());
+    }
+
     /** Returns whether {@code tunnels} can reach every replica, and have the two last relays that R6 needs. */
     private boolean areSufficient(List<OriginTunnel> tunnels) {
         List<TunnelPath> paths = tunnels.stream().map(OriginTunnel::getPath).toList();

@@ -8,6 +8,11 @@ public interface TunnelPool {
     /** Returns the tunnels that are ready, in the order in which to try them. */
     List<Tunnel> getTunnels();
 
+    /** Returns {@link #getTunnels} and the tunnels that it withholds as unproven or unreliable, the healthiest first. */
+    default List<Tunnel> getAllTunnels() {
+        return getTunnels();
+    }
+
     /**
      * Declares that an operation needs tunnels, until the result is cancelled. Meanwhile {@code listener} runs whenever
      * a tunnel becomes ready, degrades or passes a full-size probe; it may cancel the demand. An on-demand pool builds tunnels

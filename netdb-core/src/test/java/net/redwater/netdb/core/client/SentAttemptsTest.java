@@ -28,7 +28,7 @@ class SentAttemptsTest {
 
         attempts.addAttempt(tunnels.get(0), 0);
 
-        assertThat(attempts.selectTunnel()).isEqualTo(tunnels.get(2));
+        assertThat(attempts.selectTunnel(tunnels)).isEqualTo(tunnels.get(2));
     }
 
     private static Tunnel createTunnel(int... positions) {

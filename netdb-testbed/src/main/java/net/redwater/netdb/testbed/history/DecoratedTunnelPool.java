@@ -16,7 +16,16 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 public record DecoratedTunnelPool(TunnelPool delegate, Function<Tunnel, Channel> decorator) implements TunnelPool {
     @Override
     public List<Tunnel> getTunnels() {
-        List<Tunnel> tunnels = new ArrayList<>(delegate.getTunnels());
+        return decorateTunnels(delegate.getTunnels());
+    }
+
+    @Override
+    public List<Tunnel> getAllTunnels() {
+        return decorateTunnels(delegate.getAllTunnels());
+    }
+
+    private List<Tunnel> decorateTunnels(List<Tunnel> delegateTunnels) {
+        List<Tunnel> tunnels = new ArrayList<>(delegateTunnels);
         tunnels.replaceAll(tunnel -> new DecoratedTunnel(tunnel, decorator));
         return tunnels;
     }

@@ -1,0 +1,153 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.core.tunnel.TunnelPool;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Lookups through tunnels that lose requests, and whose round trip leaves time for 5 sequential attempts. */
+class FastHedgingTest {
+    private static final int SEQUENTIAL_ATTEMPT_COUNT = 5;
+
+    private final DirectoryFixture fixture = new DirectoryFixture(8);
+    private final LossyPool pool = new LossyPool();
+    private final DirectoryClient client = fixture.clientRouter.factory.createClient("reader", pool);
+    private final List<Tunnel> requestTunnels = new ArrayList<>();
+    private Predicate<Tunnel> deliveryFilter = tunnel -> false;
+
+    @BeforeEach
+    void publishRecord() {
+        fixture.publish(1);
+    }
+
+    @Test
+    void lookupSucceedsAfterFifteenLostAttempts() {
+        deliveryFilter = tunnel -> requestTunnels.size() > 15;
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void withheldTunnelGetsOneAttempt() {
+        Tunnel withheldTunnel = pool.addWithheldTunnel();
+
+        awaitLookup();
+
+        assertThat(requestTunnels).containsOnlyOnce(withheldTunnel);
+    }
+
+    @Test
+    void tunnelBuiltJustBeforeTheTimeoutIsUsedBeforeItsProbeReturns() {
+        deliveryFilter = tunnel -> !pool.getTunnels().contains(tunnel);
+        fixture.network.getScheduler().schedule(9_200, pool::addWithheldTunnel);
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void silentReplicasCauseNoFastHedge() {
+        deliveryFilter = tunnel -> true;
+        Tunnel withheldTunnel = pool.addWithheldTunnel();
+        fixture.getClosest().forEach(replica -> replica.host.crashProcess());
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(requestTunnels).doesNotContain(withheldTunnel);
+    }
+
+    @Test
+    void refusalOfARelayPreventsFastHedges() {
+        fixture.tunnelsRefusing.set(true);
+        deliveryFilter = tunnel -> requestTunnels.size() == 1;
+        Tunnel withheldTunnel = pool.addWithheldTunnel();
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Busy.class);
+        assertThat(requestTunnels)
+                .hasSizeLessThanOrEqualTo(1 + SEQUENTIAL_ATTEMPT_COUNT)
+                .doesNotContain(withheldTunnel);
+    }
+
+    @Test
+    void lastingLossExhaustsTheBudget() {
+        for (int index = 0; index < 5; index++) {
+            awaitLookup();
+        }
+        requestTunnels.clear();
+
+        awaitLookup();
+
+        assertThat(requestTunnels).hasSizeBetween(SEQUENTIAL_ATTEMPT_COUNT, SEQUENTIAL_ATTEMPT_COUNT + 2);
+    }
+
+    private OperationResult awaitLookup() {
+        return fixture.awaitResult(callback -> client.lookup(fixture.records.service.address(), callback));
+    }
+
+    private final class LossyPool implements TunnelPool {
+        private final List<Tunnel> tunnels = new ArrayList<>(List.of(new LossyTunnel(0), new LossyTunnel(1)));
+        private Runnable demandListener = () -> {};
+
+        Tunnel addWithheldTunnel() {
+            Tunnel tunnel = new LossyTunnel(tunnels.size());
+            tunnels.add(tunnel);
+            demandListener.run();
+            return tunnel;
+        }
+
+        @Override
+        public List<Tunnel> getTunnels() {
+            return tunnels.subList(0, 2);
+        }
+
+        @Override
+        public List<Tunnel> getAllTunnels() {
+            return tunnels;
+        }
+
+        @Override
+        public Cancellable addDemand(Runnable listener) {
+            demandListener = listener;
+            return Cancellable.NONE;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final class LossyTunnel implements Tunnel {
+        private final RecordKey relayKey;
+
+        LossyTunnel(int index) {
+            relayKey = new RecordKey(index, 0, 0, 0);
+        }
+
+        @Override
+        public long getRoundTripMillis() {
+            return 1_200;
+        }
+
+        @Override
+        public List<RecordKey> getRelayKeys() {
+            return List.of(relayKey);
+        }
+
+        @Override
+        public Cancellable send(Request request, Consumer<Response> callback) {
+            requestTunnels.add(this);
+            return deliveryFilter.test(this)
+                    ? fixture.clientRouter.getTunnels().get(0).send(request, callback)
+                    : Cancellable.NONE;
+        }
+    }
+}
