@@ -62,6 +62,7 @@ final class AttemptScheduler {
     private Cancellable demand = Cancellable.NONE;
     private Cancellable attemptTimer = Cancellable.NONE;
     private Cancellable deadlineTimer = Cancellable.NONE;
+    private long deadlineMillis;
     private boolean waitingForTunnel;
     private boolean stopped;
     private int responseCount;
@@ -70,12 +71,14 @@ final class AttemptScheduler {
         this.context = context;
         this.operation = operation;
         attempts = new SentAttempts(context.tunnels(), context.membership());
-        throttle = new AttemptThrottle(context.environment(), context.retryBudget());
+        throttle = new AttemptThrottle(context.environment(), context.pacer());
         fastHedging =
                 new FastHedging(context, attempts, () -> throttle.hasSeenOverload() || !operation.allowsFastHedging());
     }
 
     void start(long deadlineMillis) {
+        this.deadlineMillis = deadlineMillis;
+        context.pacer().recordOperationStart();
         context.retryBudget().recordOperationStart();
         deadlineTimer = context.schedule(deadlineMillis - context.getMonotonicMillis(), operation::handleTimeout);
         demand = context.tunnels().addDemand(this::handlePoolChange);
@@ -83,9 +86,7 @@ final class AttemptScheduler {
     }
 
     void stop() {
-        if (!stopped) {
-            context.retryBudget().recordOperationEnd();
-        }
+
         stopped = true;
         attemptTimer.cancel();
         deadlineTimer.cancel();
@@ -151,13 +152,14 @@ final class AttemptScheduler {
         waitingForTunnel = tunnel == null;
         if (tunnel == null) {
             scheduleAttempt(POLL_INTERVAL_MILLIS);
-        } else if (throttle.acquireAttempt(attempts.getCount())) {
+        } else if (throttle.acquireAttempt(deadlineMillis)) {
             if (fastHedge) {
                 context.fastHedgeBudget().recordHedge();
             }
             sendRequest(attempts.addAttempt(tunnel, context.getMonotonicMillis()));
         } else {
-            scheduleAttempt(RETRY_DELAY_MILLIS);
+            attemptTimer.cancel();
+            attemptTimer = throttle.awaitAttempt(deadlineMillis, this::sendAttempt);
         }
     }
 
@@ -178,10 +180,11 @@ final class AttemptScheduler {
 
     private void handleResponse(Attempt attempt, Request request, Response response) {
         if (response.relayBusy()) {
-            throttle.recordOverload();
+            throttle.recordRefusal();
             scheduleRetry(0);
             return;
         }
+        context.pacer().recordAdmission();
         responseCount++;
         long minDelayMillis = operation.handleResponse(attempt, request, response);
         if (stopped) {
@@ -189,8 +192,8 @@ final class AttemptScheduler {
             return;
         }
         Optional<OperationResult> busyResult = operation.findOverloadResult();
-        throttle.clearReservation();
-        if (busyResult.isPresent() && !throttle.reserveRetryAfterBusy()) {
+
+        if (busyResult.isPresent() && !context.retryBudget().acquireRetryAfterBusy()) {
             operation.finish(busyResult.get());
         } else {
             scheduleRetry(minDelayMillis);

@@ -1,22 +1,21 @@
 package net.redwater.netdb.core.client;
 
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.LagThresholds;
 
-/** Decides whether an overload of this router, of a relay or of the replicas allows one operation another attempt. */
+/** Decides whether an overload of this router or of its relays allows one operation another attempt. */
 final class AttemptThrottle {
-
-    /** Relays shed all work at half this lag, so beyond it this router's own operations are the cause. */
-    private static final long MAX_ATTEMPT_LAG_MILLIS = 250;
+    /** In an overload, an attempt with less time left would cost the relays as much as any other, and end too late. */
+    private static final long MIN_REMAINING_MILLIS = 900;
 
     private final Environment environment;
-    private final RetryBudget budget;
-    private long lastAttemptMillis;
+    private final AttemptPacer pacer;
     private boolean overloadSeen;
-    private boolean retryAcquired;
 
-    AttemptThrottle(Environment environment, RetryBudget budget) {
+    AttemptThrottle(Environment environment, AttemptPacer pacer) {
         this.environment = environment;
-        this.budget = budget;
+        this.pacer = pacer;
     }
 
     /** Returns whether this router's thread or a relay has been overloaded during the operation. */
@@ -24,38 +23,32 @@ final class AttemptThrottle {
         return overloadSeen;
     }
 
-    void recordOverload() {
+    void recordRefusal() {
         overloadSeen = true;
-        budget.recordOverload();
+        pacer.recordRefusal();
     }
 
     /** Records any overload of this router's thread, and returns whether its lag allows an attempt. */
     boolean checkThreadLag() {
         if (environment.scheduler().isOverloaded()) {
-            recordOverload();
+            overloadSeen = true;
+            pacer.recordOverload();
         }
-        return environment.scheduler().getLagMillis() <= MAX_ATTEMPT_LAG_MILLIS;
+        return environment.scheduler().getLagMillis() <= LagThresholds.DEFER_OWN_ATTEMPTS_MILLIS;
     }
 
-    /** Returns whether the attempt at {@code attemptIndex} may start now. The first needs no retry budget. */
-    boolean acquireAttempt(int attemptIndex) {
-        long nowMillis = environment.clock().getMonotonicMillis();
-        if (attemptIndex > 0 && !retryAcquired && !budget.acquireRetry(nowMillis - lastAttemptMillis)) {
-            return false;
-        }
-        retryAcquired = false;
-        lastAttemptMillis = nowMillis;
-        return true;
+    /** Returns whether an attempt may start now. Otherwise the caller must use {@link #awaitAttempt}. */
+    boolean acquireAttempt(long deadlineMillis) {
+        return !isTooLate(deadlineMillis) && pacer.acquireToken();
     }
 
-    /** Acquires the budget for the next attempt in advance, or returns false if overloaded replicas must not be asked again. */
-    boolean reserveRetryAfterBusy() {
-        retryAcquired = budget.acquireRetryAfterBusy();
-        return retryAcquired;
+    /** Runs {@code task} when an attempt may start, unless that would be too late. */
+    Cancellable awaitAttempt(long deadlineMillis, Runnable task) {
+        overloadSeen = true;
+        return isTooLate(deadlineMillis) ? Cancellable.NONE : pacer.awaitToken(deadlineMillis, task);
     }
 
-    /** Drops an unused {@link #reserveRetryAfterBusy reservation}, which applies only while the replicas are overloaded. */
-    void clearReservation() {
-        retryAcquired = false;
+    private boolean isTooLate(long deadlineMillis) {
+        return overloadSeen && deadlineMillis - environment.clock().getMonotonicMillis() < MIN_REMAINING_MILLIS;
     }
 }

@@ -18,6 +18,7 @@ record ClientContext(
         MembershipView membership,
         RecordValidator validator,
         TunnelPool tunnels,
+        AttemptPacer pacer,
         RetryBudget retryBudget,
         FastHedgeBudget fastHedgeBudget,
         WorkBudget workBudget,

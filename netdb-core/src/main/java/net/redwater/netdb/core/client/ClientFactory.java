@@ -59,6 +59,7 @@ public final class ClientFactory {
                 membership,
                 validator,
                 tunnels,
+                new AttemptPacer(environment),
                 new RetryBudget(environment.clock()),
                 new FastHedgeBudget(environment.clock()),
                 new WorkBudget(environment.clock()),

@@ -12,6 +12,9 @@ final class RefusalSender {
     /** A BUSY costs a system call, a tenth of an answer. This keeps those of an overloaded processor near 2% of it. */
     private static final int MAX_UNDECRYPTED_PER_MILLI = 4;
 
+    /** A thread that lags is limited by system calls, so a BUSY costs as much as an answer. */
+    private static final int LAG_REFUSALS_PER_BUSY = 12;
+
     private final Environment environment;
     private final LoadControl loadControl;
     private long currentMillis;
@@ -27,12 +30,21 @@ final class RefusalSender {
                 environment.metrics().getCounter("refusals_omitted", "Refusals not sent because their share was full.");
     }
 
-    /** Refuses a query for which the processor has no time. */
+    /** Refuses a query for whose key agreement the processor has no time. */
     void refuseUndecrypted(Endpoint source, int queryId) {
         long nowMillis = environment.clock().getMonotonicMillis();
         undecryptedCount = nowMillis == currentMillis ? undecryptedCount + 1 : 1;
         currentMillis = nowMillis;
-        if (undecryptedCount <= MAX_UNDECRYPTED_PER_MILLI) {
+        sendOrOmitBusy(undecryptedCount <= MAX_UNDECRYPTED_PER_MILLI, source, queryId);
+    }
+
+    /** Refuses a query whose answer would be late. */
+    void refuseForLag(Endpoint source, int queryId) {
+        sendOrOmitBusy(environment.random().nextInt(LAG_REFUSALS_PER_BUSY) == 0, source, queryId);
+    }
+
+    private void sendOrOmitBusy(boolean affordable, Endpoint source, int queryId) {
+        if (affordable) {
             sendBusy(source, queryId);
         } else {
             busyCounter.increment();

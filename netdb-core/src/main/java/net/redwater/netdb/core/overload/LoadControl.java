@@ -24,6 +24,7 @@ public final class LoadControl {
     private final Uplink uplink;
     private final HandshakeQueue handshakes;
     private final ProcessorAdmission processorAdmission;
+    private final RecentLag recentLag;
     private final Map<TrafficClass, Share> shares = new EnumMap<>(TrafficClass.class);
 
     /** Limits the transport of {@code hostEnvironment}. The router must send through {@link #getTransport} only. */
@@ -38,6 +39,7 @@ public final class LoadControl {
         portsIgnored = parameters.addressPrefixRules();
         uplink = new Uplink(hostEnvironment, bandwidthBytesPerSecond);
         processorAdmission = new ProcessorAdmission(hostEnvironment);
+        recentLag = new RecentLag(hostEnvironment);
         handshakes = new HandshakeQueue(hostEnvironment, portsIgnored);
     }
 
@@ -84,9 +86,13 @@ public final class LoadControl {
                 : trafficClass;
     }
 
-    /** Returns whether the processor has time to relay a request or to join a tunnel. Origins have other relays. */
-    public boolean admitRelayedWork() {
-        return processorAdmission.admitWork();
+    /** Returns whether the processor has time for {@code work}. */
+    public boolean admitWork(SheddableWork work) {
+        return processorAdmission.admitWork(work);
+    }
+
+    public RecentLag getRecentLag() {
+        return recentLag;
     }
 
     /** Returns the {@code retry_after} of a refusal, which grows with the rate of refusals. */

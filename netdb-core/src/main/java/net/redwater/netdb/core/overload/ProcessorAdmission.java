@@ -1,21 +1,20 @@
 package net.redwater.netdb.core.overload;
 
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.LagThresholds;
 
 /**
- * Sheds relayed work while this router's thread has a standing queue, but not after a short stall such as a garbage
+ * Sheds other routers' work while this router's thread has a standing queue, but not after a short stall such as a garbage
  * collection.
  *
  * <p>Work that is only queued looks lost to its origin, whose retries would keep the queue from draining. So shedding
  * begins while the delay is far below every timeout; see journal/processor-overload.md.
  */
 final class ProcessorAdmission {
-    static final long TARGET_LAG_MILLIS = 20;
+    /** The lag beyond a threshold from which all work of that kind is refused. */
+    private static final long RAMP_MILLIS = 50;
 
-    /** The lag from which all relayed work is refused. */
-    private static final long MAX_LAG_MILLIS = 120;
-
-    /** How long the lag must stay above the target. */
+    /** How long the lag must stay above the lowest threshold. */
     private static final long STANDING_MILLIS = 200;
 
     /** Two late samples that are further apart may be two stalls. */
@@ -29,15 +28,15 @@ final class ProcessorAdmission {
         this.environment = environment;
     }
 
-    /** Returns true with a probability that falls linearly from the target lag to the maximum. */
-    boolean admitWork() {
-        long excessMillis = sampleStandingLagMillis() - TARGET_LAG_MILLIS;
-        return excessMillis <= 0 || environment.random().nextLong(MAX_LAG_MILLIS - TARGET_LAG_MILLIS) >= excessMillis;
+    /** Returns true with a probability that falls linearly once the lag exceeds the threshold of {@code work}. */
+    boolean admitWork(SheddableWork work) {
+        long excessMillis = sampleStandingLagMillis() - work.getThresholdMillis();
+        return excessMillis <= 0 || environment.random().nextLong(RAMP_MILLIS) >= excessMillis;
     }
 
     private long sampleStandingLagMillis() {
         long lagMillis = environment.scheduler().getLagMillis();
-        if (lagMillis <= TARGET_LAG_MILLIS) {
+        if (lagMillis <= LagThresholds.REFUSE_FAN_OUTS_MILLIS) {
             lastLateMillis = Long.MIN_VALUE;
             return 0;
         }

@@ -3,8 +3,6 @@ package net.redwater.netdb.core.runtime;
 /** Runs tasks on the router's thread, by monotonic time. */
 @FunctionalInterface
 public interface Scheduler {
-    /** Well below every protocol timeout. */
-    long MAX_LAG_MILLIS = 50;
 
     /** A longer lag is a pause, and predicts no queueing. */
     long MAX_QUEUEING_LAG_MILLIS = 200;
@@ -22,7 +20,7 @@ public interface Scheduler {
      * hedges and rebuilds would keep it behind indefinitely; see journal/processor-overload.md.
      */
     default boolean isOverloaded() {
-        return getLagMillis() > MAX_LAG_MILLIS;
+        return getLagMillis() > LagThresholds.OVERLOAD_MILLIS;
     }
 
     /** Returns the queueing delay to expect in a round trip over {@code linkCount} links, if peers lag as this thread does. */

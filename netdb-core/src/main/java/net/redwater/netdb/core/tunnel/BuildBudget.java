@@ -3,7 +3,6 @@ package net.redwater.netdb.core.tunnel;
 import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.overload.RecentLag;
 import net.redwater.netdb.core.runtime.Clock;
-import net.redwater.netdb.core.runtime.Environment;
 
 /** Limits the builds that one pool could do without. When all relays are overloaded, builds only add load. */
 final class BuildBudget {
@@ -15,15 +14,15 @@ final class BuildBudget {
     private final RecentLag recentLag;
     private final LeakyBucket recentBuilds;
 
-    BuildBudget(Environment environment) {
-        clock = environment.clock();
-        recentLag = new RecentLag(environment);
+    BuildBudget(Clock clock, RecentLag recentLag) {
+        this.clock = clock;
+        this.recentLag = recentLag;
         recentBuilds = new LeakyBucket(BUILDS_PER_MILLI, clock.getMonotonicMillis());
     }
 
     /** Returns whether an optional build may start. A {@code starved} pool, whose tunnels all refuse, has a reserve. */
     boolean allowsBuild(boolean starved) {
-        return !recentLag.wasThreadBehind()
+        return !recentLag.wasThreadBusy()
                 && recentBuilds.getLevel(clock.getMonotonicMillis()) + 1
                         <= (starved ? STARVED_BUILD_COUNT : BUILD_COUNT);
     }

@@ -51,7 +51,9 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
         this.context = context;
         this.kind = kind;
         replacementPolicy = new ReplacementPolicy(context, ranking);
-        buildBudget = new BuildBudget(context.environment());
+        buildBudget = new BuildBudget(
+                context.environment().clock(),
+                context.exchange().getLoadControl().getRecentLag());
         buildScheduler = new BuildScheduler(context, buildBudget, this);
         timeoutBackoff = new TimeoutBackoff(context.environment().clock());
         maintenanceTimer = new DeadlineTimer(context.environment(), this::handleMaintenanceTimeout);

@@ -26,7 +26,7 @@ public final class TunnelManager {
             Exchange exchange,
             MembershipView membership,
             Runnable connectivityCheck) {
-        LinkTable links = new LinkTable(environment);
+        LinkTable links = new LinkTable(environment, exchange.getLoadControl().getRecentLag());
         RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
         FirstHopSet firstHops = new FirstHopSet(environment, selector, membership);
         survey = new FloodfillSurvey(

@@ -20,20 +20,16 @@ class RetryBudgetTest {
     });
 
     @Test
-    void retriesAreLimitedOnlyForThirtySecondsAfterOverload() {
-        assertThat(countAdmittedAttempts(100)).isEqualTo(100);
-        budget.recordOverload();
-        assertThat(countAdmittedAttempts(100)).isZero();
+    void allowsABurstAndThenOneRetryEveryFiveSeconds() {
+        assertThat(countAdmittedAttempts(100)).isEqualTo(10);
+
         nowMillis = 11_000;
         assertThat(countAdmittedAttempts(100)).isEqualTo(2);
-        nowMillis = 30_000;
-        assertThat(countAdmittedAttempts(100)).isEqualTo(100);
     }
 
     @Test
     void failingOperationsEarnFewerRetriesThanSuccessfulOnes() {
-        budget.recordOverload();
-        assertThat(countAdmittedAttempts(100)).isEqualTo(3);
+        countAdmittedAttempts(100);
         assertThat(countRetriesOfHundredOperations(false)).isBetween(9, 10);
         assertThat(countRetriesOfHundredOperations(true)).isBetween(69, 71);
     }
@@ -42,7 +38,7 @@ class RetryBudgetTest {
         int retryCount = 0;
         for (int index = 0; index < 100; index++) {
             budget.recordOperationStart();
-            budget.recordOperationEnd();
+
             if (successful) {
                 budget.recordSuccess(false);
             }
@@ -51,21 +47,10 @@ class RetryBudgetTest {
         return retryCount;
     }
 
-    @Test
-    void operationThatHasWaitedLongPrecedesNewerOnes() {
-        budget.recordOverload();
-        countAdmittedAttempts(100);
-
-        assertThat(budget.acquireRetry(3000)).isTrue();
-        budget.recordSuccess(false);
-        budget.recordSuccess(false);
-        assertThat(budget.acquireRetry(0)).isFalse();
-    }
-
     private int countAdmittedAttempts(int attemptCount) {
         int admittedCount = 0;
         for (int index = 0; index < attemptCount; index++) {
-            admittedCount += budget.acquireRetry(0) ? 1 : 0;
+            admittedCount += budget.acquireRetryAfterBusy() ? 1 : 0;
         }
         return admittedCount;
     }

@@ -3,7 +3,9 @@ package net.redwater.netdb.core.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +61,21 @@ class BusyTest {
 
         assertThat(network.findDatagrams(DatagramType.QUERY)).hasSizeGreaterThan(1);
         assertThat(lostReplies).hasSize(1);
+    }
+
+    @Test
+    void floodfillWithAStandingQueueSendsBusyForAFractionOfItsLookups() {
+        network.scheduler.setLagMillis(150);
+        network.sendDirect(request);
+        Datagram query = network.findDatagrams(DatagramType.QUERY).get(0);
+        for (int queryId = 0; queryId < 440; queryId++) {
+            byte[] lookup = Arrays.copyOf(
+                    new QueryDatagram(queryId, new byte[32], new byte[17]).encode(), LookupFilter.QUERY_BYTES);
+            network.links.sendDatagram(query.source(), query.destination(), lookup);
+            network.scheduler.advanceTime(1);
+        }
+
+        assertThat(network.findDatagrams(DatagramType.BUSY)).hasSizeBetween(10, 50);
     }
 
     /** Precedes the next query by as many from the same source as the floodfill runs at once and queues. */

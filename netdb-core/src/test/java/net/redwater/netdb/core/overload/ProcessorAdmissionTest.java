@@ -21,11 +21,11 @@ class ProcessorAdmissionTest {
 
     @Test
     void standingQueueShedsInProportionToItsDelay() {
-        countAdmitted(70, 200);
+        countAdmitted(35, 200);
 
-        assertThat(countAdmitted(70, 1000)).isBetween(450, 550);
-        assertThat(countAdmitted(120, 1000)).isZero();
-        assertThat(countAdmitted(20, 1000)).isEqualTo(1000);
+        assertThat(countAdmitted(35, 1000)).isBetween(450, 550);
+        assertThat(countAdmitted(60, 1000)).isZero();
+        assertThat(countAdmitted(10, 1000)).isEqualTo(1000);
     }
 
     /** Offers one request per millisecond. */
@@ -33,7 +33,7 @@ class ProcessorAdmissionTest {
         network.getScheduler().setLagMillis(lagMillis);
         int admittedCount = 0;
         for (int index = 0; index < requestCount; index++) {
-            admittedCount += admission.admitWork() ? 1 : 0;
+            admittedCount += admission.admitWork(SheddableWork.FAN_OUT) ? 1 : 0;
             network.getScheduler().advanceTime(1);
         }
         return admittedCount;

@@ -109,13 +109,15 @@ class TunnelDeliveryTest {
     void laggingRoutersSendNoAcknowledgmentsUntilTheyHaveCaughtUp() {
         fixture.network.setDelayMillis(50);
         Tunnel tunnel = buildTunnel();
-        fixture.scheduler.advanceTime(2_000);
+        fixture.scheduler.setLagMillis(10);
+        for (int index = 0; index < 5; index++) {
+            fixture.awaitResponse(tunnel, fixture.createRequest());
+        }
+        fixture.scheduler.setLagMillis(0);
         fixture.network.getCapturedDatagrams().clear();
 
-        fixture.scheduler.setLagMillis(21);
         fixture.awaitResponse(tunnel, fixture.createRequest());
-        fixture.scheduler.setLagMillis(0);
-        fixture.scheduler.advanceTime(2_000);
+        fixture.scheduler.advanceTime(6_000);
         assertThat(fixture.getDatagrams(DatagramType.CELL)).hasSize(6);
         assertThat(fixture.getDatagrams(DatagramType.LINK_ACK)).isEmpty();
 

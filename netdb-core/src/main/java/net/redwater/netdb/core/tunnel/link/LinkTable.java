@@ -21,9 +21,9 @@ public final class LinkTable {
         void handleDatagram(DatagramType type, byte[] datagram);
     }
 
-    public LinkTable(Environment environment) {
+    public LinkTable(Environment environment, RecentLag recentLag) {
         this.environment = environment;
-        recentLag = new RecentLag(environment);
+        this.recentLag = recentLag;
         retransmissionLimits = new RetransmissionLimits(environment.metrics());
     }
 
@@ -54,7 +54,7 @@ public final class LinkTable {
 
     /** Acknowledgments are a fifth of all datagrams, so a busy router leaves the repair of losses to the origins. */
     boolean shouldSendUnreliably() {
-        return recentLag.wasThreadBehind();
+        return recentLag.wasThreadBusy();
     }
 
     Environment getEnvironment() {

@@ -4,6 +4,7 @@ import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.SealedRequest;
 import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.SheddableWork;
 import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Counter;
@@ -86,7 +87,7 @@ public final class RelayService {
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
         if (!tunnels.canAdmit(inbound.getPeer())
                 || exchange.getLoadControl().getShare(TrafficClass.RELAY).getPressure() >= MAX_BUILD_PRESSURE
-                || !exchange.getLoadControl().admitRelayedWork()) {
+                || !exchange.getLoadControl().admitWork(SheddableWork.BUILD)) {
             refusedCounter.increment();
             inbound.refuseRequest();
             return;
@@ -118,9 +119,9 @@ public final class RelayService {
     }
 
     /** Returns whether a forward cell gets time and bandwidth, for itself and for what it causes. */
-    boolean admitCell(Flow flow, int bodyBytes) {
+    boolean admitCell(SheddableWork work, Flow flow, int bodyBytes) {
         // Large cells carry stores, which cost more than lookups and can wait.
-        boolean admitted = exchange.getLoadControl().admitRelayedWork()
+        boolean admitted = exchange.getLoadControl().admitWork(work)
                 && flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
         if (!admitted) {
             refusedCellCounter.increment();

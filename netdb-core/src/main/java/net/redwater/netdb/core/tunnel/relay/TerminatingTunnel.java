@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel.relay;
 
+import net.redwater.netdb.core.overload.SheddableWork;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.link.CellSizes;
 import net.redwater.netdb.core.tunnel.link.InboundHandshake;
@@ -39,7 +40,8 @@ final class TerminatingTunnel extends EstablishedTunnel {
             return;
         }
         resetIdleTimeout();
-        if (!service.getExchange().canRelay() || (!minimumSize && !service.admitCell(flow, body.length))) {
+        if (!service.getExchange().canRelay()
+                || (!minimumSize && !service.admitCell(SheddableWork.FAN_OUT, flow, body.length))) {
             sendFrame(Frame.createRefusal(sequence));
         } else if (frame.type() == FrameType.PROBE) {
             sendFrame(frame);
