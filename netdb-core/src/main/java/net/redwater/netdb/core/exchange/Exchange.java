@@ -51,7 +51,7 @@ public final class Exchange {
         this.loadControl = loadControl;
         this.floodfillResolver = floodfillResolver;
         prologue = parameters.createNoisePrologue();
-        dispatcher = new FanOutDispatcher(environment);
+        dispatcher = new FanOutDispatcher(environment, loadControl.getRecentLag());
         server = new QueryServer(environment, loadControl, prologue, identity.encryptionKeyPair());
     }
 
@@ -107,6 +107,7 @@ public final class Exchange {
 
     /** Handles a whole datagram whose first byte is {@code type}, or throws {@link MalformedMessageException}. */
     public void handleDatagram(Endpoint source, DatagramType type, byte[] datagram) {
+        loadControl.getRecentLag().sampleLag();
         switch (type) {
             case QUERY -> server.handleQuery(source, QueryDatagram.decode(datagram));
             case PULL -> server.handlePull(source, FragmentRequest.decode(datagram));

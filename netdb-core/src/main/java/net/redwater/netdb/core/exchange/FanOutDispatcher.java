@@ -2,6 +2,7 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.HashMap;
 import java.util.Map;
+import net.redwater.netdb.core.overload.RecentLag;
 import net.redwater.netdb.core.overload.RetransmissionBudget;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What the fan-outs of one router share: the table that routes datagrams to them, and the estimate of reply delays. */
 final class FanOutDispatcher {
     private final Environment environment;
+    private final RecentLag recentLag;
     private final Map<Integer, SentQuery> queriesById = new HashMap<>();
     private final ReplyDelayEstimator delayEstimator = new ReplyDelayEstimator();
     private final BusyTargets busyTargets = new BusyTargets();
@@ -18,8 +20,9 @@ final class FanOutDispatcher {
     private final Counter sentQueries;
     private final Counter retransmittedQueries;
 
-    FanOutDispatcher(Environment environment) {
+    FanOutDispatcher(Environment environment, RecentLag recentLag) {
         this.environment = environment;
+        this.recentLag = recentLag;
         sentQueries = environment.metrics().getCounter("queries_sent", "Queries sent, directly or as a last relay.");
         retransmittedQueries =
                 environment.metrics().getCounter("queries_retransmitted", "Retransmissions of unanswered queries.");
@@ -27,6 +30,10 @@ final class FanOutDispatcher {
 
     ReplyDelayEstimator getDelayEstimator() {
         return delayEstimator;
+    }
+
+    RecentLag getRecentLag() {
+        return recentLag;
     }
 
     BusyTargets getBusyTargets() {

@@ -125,8 +125,11 @@ final class QuerySender {
         return relayFlow != null || plan.spareMask() != 0;
     }
 
-    /** Probes need every chance, and uploads are repaired by retransmission, so only reads are limited. */
     private boolean mayRetransmit(SentQuery query) {
+        if (areRepliesQueued()) {
+            return false;
+        }
+        // Probes need every chance, and uploads are repaired by retransmission, so only reads have a budget.
         if (!acceptsRefusals() || plan.upload() != null) {
             return true;
         }
@@ -134,6 +137,13 @@ final class QuerySender {
         return findRetryAfterMillis(query) == null
                 && (plan.spareMask() == 0
                         || dispatcher.getRetransmissionBudget().acquireRetransmission());
+    }
+
+    /** Loss rarely affects most of several targets. While this thread is busy too, the likely cause is an overload. */
+    private boolean areRepliesQueued() {
+        return endpoints.length > 2
+                && 2 * Integer.bitCount(replyMask) < endpoints.length
+                && dispatcher.getRecentLag().wasThreadBusy();
     }
 
     private void chargeQuery(SentQuery query) {

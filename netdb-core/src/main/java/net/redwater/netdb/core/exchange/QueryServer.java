@@ -5,10 +5,8 @@ import java.util.Map;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.NoiseN;
 import net.redwater.netdb.core.overload.LoadControl;
-import net.redwater.netdb.core.overload.SheddableWork;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
@@ -39,8 +37,7 @@ final class QueryServer {
         if (handleRetransmission(source, datagram)) {
             return;
         }
-        if (datagram.getLength() == LookupFilter.QUERY_BYTES
-                && !context.loadControl().admitWork(SheddableWork.LOOKUP)) {
+        if (!context.loadControl().admitQuery(source, datagram.getLength())) {
             context.refusals().refuseForLag(source, datagram.queryId());
         } else if (!context.loadControl().submitHandshake(source, () -> serveQuery(source, datagram))) {
             context.refusals().refuseUndecrypted(source, datagram.queryId());

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -89,6 +90,12 @@ public final class LoadControl {
     /** Returns whether the processor has time for {@code work}. */
     public boolean admitWork(SheddableWork work) {
         return processorAdmission.admitWork(work);
+    }
+
+    /** Returns whether a query can be answered in time. Floodfills' probes and replication are always admitted. */
+    public boolean admitQuery(Endpoint source, int datagramBytes) {
+        return admitWork(SheddableWork.QUERY)
+                || (datagramBytes != LookupFilter.QUERY_BYTES && isFloodfill.test(source));
     }
 
     public RecentLag getRecentLag() {

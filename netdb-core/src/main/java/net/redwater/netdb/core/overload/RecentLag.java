@@ -29,6 +29,12 @@ public final class RecentLag {
 
     /** Samples the lag, and returns whether its moving average has recently been above the threshold. */
     public boolean wasThreadBusy() {
+        sampleLag();
+        return sampledAtMillis < retainedUntilMillis;
+    }
+
+    /** Adds the current lag to the moving average. */
+    public void sampleLag() {
         long nowMillis = environment.clock().getMonotonicMillis();
         long lagMillis = Math.min(environment.scheduler().getLagMillis(), MAX_SAMPLE_LAG_MILLIS);
         long intervalMillis = Math.min(nowMillis - sampledAtMillis, MAX_SAMPLE_INTERVAL_MILLIS);
@@ -37,6 +43,5 @@ public final class RecentLag {
         if (weightedLag.getSum(nowMillis) > LagThresholds.OMIT_OPTIONAL_WORK_MILLIS * WINDOW_MILLIS) {
             retainedUntilMillis = nowMillis + RETENTION_MILLIS;
         }
-        return nowMillis < retainedUntilMillis;
     }
 }

@@ -3,13 +3,13 @@ package net.redwater.netdb.core.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BusyTest {
     private final ExchangeNetwork network = new ExchangeNetwork(1);
@@ -64,18 +64,32 @@ class BusyTest {
     }
 
     @Test
-    void floodfillWithAStandingQueueSendsBusyForAFractionOfItsLookups() {
+    void floodfillWithAStandingQueueAnswersNoLookupAndSendsBusyForSome() {
         network.scheduler.setLagMillis(150);
-        network.sendDirect(request);
-        Datagram query = network.findDatagrams(DatagramType.QUERY).get(0);
-        for (int queryId = 0; queryId < 440; queryId++) {
-            byte[] lookup = Arrays.copyOf(
-                    new QueryDatagram(queryId, new byte[32], new byte[17]).encode(), LookupFilter.QUERY_BYTES);
-            network.links.sendDatagram(query.source(), query.destination(), lookup);
-            network.scheduler.advanceTime(1);
-        }
+        assertThat(network.sendRelayed(request).replies()).hasSize(1);
+        network.scheduler.advanceTime(200);
 
+        for (int index = 0; index < 200; index++) {
+            assertThat(network.sendRelayed(Request.createSingle(floodfill.getContact(), ExchangeNetwork.PAYLOAD, 500))
+                            .replies())
+                    .isEmpty();
+        }
         assertThat(network.findDatagrams(DatagramType.BUSY)).hasSizeBetween(10, 50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "7, true"})
+    void busyRouterRetransmitsOnlyIfMostTargetsHaveReplied(int responsiveCount, boolean retransmissionExpected) {
+        ExchangeNetwork group = new ExchangeNetwork(8);
+        group.setHandler(responsiveCount, query -> query.reply(new byte[] {1}, null));
+        Request requestToAll = new Request(group.createTargets(8), List.of(), 0, null, false, 1000);
+        group.scheduler.setLagMillis(15);
+        group.sendDirect(requestToAll);
+        group.links.getCapturedDatagrams().clear();
+
+        group.sendDirect(requestToAll);
+
+        assertThat(group.findDatagrams(DatagramType.QUERY).size() > 8).isEqualTo(retransmissionExpected);
     }
 
     /** Precedes the next query by as many from the same source as the floodfill runs at once and queues. */
