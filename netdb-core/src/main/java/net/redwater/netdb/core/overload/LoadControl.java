@@ -94,8 +94,9 @@ public final class LoadControl {
 
     /** Returns whether a query can be answered in time. Floodfills' probes and replication are always admitted. */
     public boolean admitQuery(Endpoint source, int datagramBytes) {
-        return admitWork(SheddableWork.QUERY)
-                || (datagramBytes != LookupFilter.QUERY_BYTES && isFloodfill.test(source));
+        return datagramBytes == LookupFilter.QUERY_BYTES
+                ? admitWork(SheddableWork.LOOKUP)
+                : admitWork(SheddableWork.OTHER_QUERY) || isFloodfill.test(source);
     }
 
     public RecentLag getRecentLag() {

@@ -7,7 +7,8 @@ public enum SheddableWork {
     FAN_OUT(LagThresholds.REFUSE_FAN_OUTS_MILLIS),
     BUILD(LagThresholds.REFUSE_BUILDS_MILLIS),
     FORWARDING(LagThresholds.REFUSE_FORWARDING_MILLIS),
-    QUERY(LagThresholds.REFUSE_QUERIES_MILLIS);
+    LOOKUP(LagThresholds.REFUSE_LOOKUPS_MILLIS),
+    OTHER_QUERY(LagThresholds.REFUSE_OTHER_QUERIES_MILLIS);
 
     private final long thresholdMillis;
 

@@ -20,8 +20,11 @@ public final class LagThresholds {
     /** Above this lag the thread {@link Scheduler#isOverloaded is overloaded}. It is well below every protocol timeout. */
     public static final long OVERLOAD_MILLIS = 50;
 
-    /** Above this standing lag, a floodfill begins to refuse queries, so that its other answers precede retransmissions. */
-    public static final long REFUSE_QUERIES_MILLIS = 60;
+    /** Above this standing lag, a floodfill begins to refuse lookups, so that its other answers precede retransmissions. */
+    public static final long REFUSE_LOOKUPS_MILLIS = 60;
+
+    /** Above this standing lag, it begins to refuse plain routers' stores, polls and pings too. */
+    public static final long REFUSE_OTHER_QUERIES_MILLIS = 110;
 
     /** Others' work is refused well before this lag, so the router's own operations are the cause, and wait. */
     public static final long DEFER_OWN_ATTEMPTS_MILLIS = 250;

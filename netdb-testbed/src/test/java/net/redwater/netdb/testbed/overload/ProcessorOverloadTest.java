@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ProcessorOverloadTest {
     private static final int SURGE_SECONDS = 10;
 
-    /** The hosts are half busy before the surge, which offers them more than they can do. */
+    /** The hosts are half busy before the surge, which saturates them. */
     private static final Scenario SCENARIO = ScenarioFile.parse("surge", """
             warmup = "5s"
             duration = "25s"
@@ -32,17 +32,21 @@ class ProcessorOverloadTest {
             """);
 
     @Test
-    void saturatedHostsRecoverSoonAfterASurge() {
+    void saturatedHostsFailFewLookupsAndRecoverSoonAfterASurge() {
         SimulationOptions options = new SimulationOptions(1, false, new ProcessorModel(8, 220));
         JsonNode timeline = ScenarioSimulation.run(SCENARIO, options, NodeCustomizer.NONE, line -> {})
                 .report()
                 .toJson()
                 .get("timeline");
 
-        assertThat(timeline.get(SURGE_SECONDS / 2)
-                        .get("failed_lookups_per_second")
-                        .asDouble())
-                .isPositive();
+        assertThat(timeline.get(SURGE_SECONDS / 2).get("lookup_p50_ms").asDouble())
+                .as("latency of saturated hosts")
+                .isGreaterThan(700);
+        assertThat(timeline.findValues("failed_lookups_per_second").stream()
+                        .mapToDouble(JsonNode::asDouble)
+                        .sum())
+                .as("failures among the surge's 8,000 lookups")
+                .isLessThan(160);
         for (int second = SURGE_SECONDS + 5; second < timeline.size(); second++) {
             assertThat(timeline.get(second).get("failed_lookups_per_second").asDouble())
                     .as("second %d", second)
