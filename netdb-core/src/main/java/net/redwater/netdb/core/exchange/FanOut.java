@@ -151,7 +151,7 @@ final class FanOut implements Cancellable {
             deliverResult(schedule.hasSilentTarget());
             return;
         }
-        if (!repliesComplete && schedule.isRetransmissionDue(nowMillis) && shouldYieldToOverload()) {
+        if (!repliesComplete && (schedule.isRetransmissionDue(nowMillis) || isKeyShed()) && shouldYieldToOverload()) {
             deliverResult(false);
             return;
         }
@@ -196,6 +196,13 @@ final class FanOut implements Cancellable {
                         && plan.attachmentLimit() == 1
                         && !plan.rules().isEmpty());
         return needsQuorum && queries.hasQueriedBusyTarget() && attachments.isIdle() && !schedule.areRulesMet();
+    }
+
+    /** Returns whether so many targets have refused a hot key that the origin will turn to proxies whatever the rest do. */
+    private boolean isKeyShed() {
+        int hotKeyMask = queries.getHotKeyMask();
+        return Integer.bitCount(hotKeyMask) > MIN_OVERLOADED_TARGET_COUNT
+                && plan.rules().stream().allMatch(rule -> (rule.targetMask() & hotKeyMask) != 0);
     }
 
     private boolean isRelayedRead() {

@@ -55,6 +55,11 @@ final class QuerySender {
         return busyTargetQueried;
     }
 
+    /** Returns the targets that have refused this query because of its key. */
+    int getHotKeyMask() {
+        return hotKeyMask;
+    }
+
     void recordReply(SentQuery query) {
         replyMask |= query.getTargetBit();
     }

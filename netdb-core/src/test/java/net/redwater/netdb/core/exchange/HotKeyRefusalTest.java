@@ -34,6 +34,26 @@ class HotKeyRefusalTest {
     }
 
     @Test
+    void lastRelayRespondsAtOnceWhenHalfOfTheTargetsShedTheKey() {
+        network.setHandler(3, request -> {});
+        long startMillis = network.scheduler.getMonotonicMillis();
+
+        Response response = network.sendRelayed(network.createLookup());
+
+        assertThat(network.scheduler.getMonotonicMillis() - startMillis).isEqualTo(20);
+        assertThat(response.refusals()).hasSize(4);
+        assertThat(response.timedOut()).isFalse();
+    }
+
+    @Test
+    void threeTargetsThatShedTheKeyDoNotPreventAQuorum() {
+        network.setHandler(8, request -> request.reply(new byte[0], null));
+        network.setHandler(3, IncomingRequest::shedHotKeyQuery);
+
+        assertThat(network.sendRelayed(network.createLookup()).replies()).hasSize(5);
+    }
+
+    @Test
     void directRequestWithSparesDoesNotRetransmitToABusyTarget() {
         assertThat(network.sendDirect(network.createLookup()).refusals()).hasSize(8);
         assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(8);
