@@ -45,7 +45,11 @@ public final class Share {
         if (uplink.isSaturated(nowMillis) && trafficClass != TrafficClass.MEMBERSHIP) {
             return FairAdmission.MAX_PRESSURE;
         }
-        double backlogRatio = uplink.getBacklogMillis(nowMillis) / trafficClass.getBorrowThresholdMillis();
+        // The backlog leaves out a burst of blobs. Refusals have no end, so they would keep that burst queued for ever.
+        double backlogMillis = trafficClass == TrafficClass.REFUSAL
+                ? uplink.getQueueDelayMillis(nowMillis)
+                : uplink.getBacklogMillis(nowMillis);
+        double backlogRatio = backlogMillis / trafficClass.getBorrowThresholdMillis();
         double borrowPressure = uplink.mayBorrow(trafficClass, nowMillis) ? backlogRatio : Double.POSITIVE_INFINITY;
         if (borrowPressure < 1) {
             // Borrowed bytes are no debt: the reservation must be usable at once when other classes return.

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,21 @@ class LoadControlTest {
         }
 
         assertThat(loadControl.getQueueDelayMillis()).isLessThan(400);
+    }
+
+    @Test
+    void refusalsLetABurstOfAttachmentsDrain() {
+        byte[] attachment = new byte[1000];
+        attachment[0] = (byte) DatagramType.ATTACHMENT.getCode();
+        for (int count = 0; count < 24; count++) {
+            loadControl.getTransport().send(drawSource(), attachment);
+        }
+        for (int millis = 0; millis < 2000; millis++) {
+            offerRequest(TrafficClass.REFUSAL, random.nextLong(), drawSource());
+            network.getScheduler().advanceTime(1);
+        }
+
+        assertThat(loadControl.getQueueDelayMillis()).isLessThan(50);
     }
 
     @Test
