@@ -51,7 +51,11 @@ final class AttestationCollector {
             List<Contact> missing = rankedMembers.stream()
                     .filter(member -> !attestations.containsKey(member))
                     .toList();
-            if (response.timedOut()
+            if (!Quorum.areMet(
+                            quorums,
+                            response.replies().stream()
+                                    .map(Response.Reply::floodfill)
+                                    .toList()::contains)
                     || response.replies().size() == rankedMembers.size()
                     || Quorum.areMet(quorums, getFirmSigners()::contains)) {
                 deliverAttestations();
@@ -115,6 +119,7 @@ final class AttestationCollector {
     private void recordFailures(Response response, List<Contact> primaries) {
         List<Contact> busy =
                 response.refusals().stream().map(Response.Refusal::floodfill).toList();
+        busy.forEach(key.schedule::recordRefusal);
         for (Contact replica : primaries) {
             if (!attestations.containsKey(replica)) {
                 key.schedule.recordMiss(replica);

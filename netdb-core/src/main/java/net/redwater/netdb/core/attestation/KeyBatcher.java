@@ -3,8 +3,10 @@ package net.redwater.netdb.core.attestation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
@@ -20,15 +22,26 @@ final class KeyBatcher {
     /** A last relay replaces or abandons an answer that is later than announced. */
     private static final double COLLECTION_MARGIN = 1.25;
 
+    /** Queries are admitted for a record of this size until the first attestation. */
+    private static final int ASSUMED_RECORD_BYTES = 1000;
+
+    /** The replicas can take the first batches of this many proxies at once. */
+    private static final int IMMEDIATE_RANK_COUNT = 64;
+
     private record PendingQuery(IncomingRequest request, ProxyQuery query, long receivedAtMillis) {}
 
     private final ProxyContext context;
     private final ProxiedKey key;
     private final ClosestGroupHealth closestGroup = new ClosestGroupHealth();
+
+    /** A sudden crowd reaches all proxies at once. Unless they start in turn, their batches collide in every window. */
+    private final long firstBatchAtMillis;
+
     private List<PendingQuery> openBatch = new ArrayList<>();
     private long deadlineMillis;
     private Cancellable timer = Cancellable.NONE;
     private long timerAtMillis;
+    private boolean attested;
 
     /** The smoothed time from sending a batch to having its attestations. */
     private double collectionMillis = INITIAL_COLLECTION_MILLIS;
@@ -36,10 +49,14 @@ final class KeyBatcher {
     KeyBatcher(ProxyContext context, RoutingKey routingKey) {
         this.context = context;
         key = new ProxiedKey(routingKey);
+        firstBatchAtMillis = context.getMonotonicMillis()
+                + (long) BatchWindow.MAX_MILLIS
+                        * (context.findOwnRank(routingKey) - IMMEDIATE_RANK_COUNT)
+                        / (Referral.MAX_PROXY_COUNT - IMMEDIATE_RANK_COUNT);
     }
 
     void addQuery(IncomingRequest request, ProxyQuery query) {
-        int recordBytes = key.getRecordBytes(query.knownStamp()).length;
+        int recordBytes = attested ? key.getRecordBytes(query.knownStamp()).length : ASSUMED_RECORD_BYTES;
         if (openBatch.size() == MerkleTree.MAX_LEAF_COUNT || !context.budget().acquireQuery(query, recordBytes)) {
             context.counters().refusals().increment();
             request.refuse(new DirectoryReply.Busy(BatchWindow.MAX_MILLIS).encode());
@@ -73,7 +90,10 @@ final class KeyBatcher {
                 : groups.getReadQuorums();
         List<Contact> rankedMembers = key.schedule.rankMembers(groups, nowMillis);
         long dueAtMillis = Math.min(
-                deadlineMillis, key.schedule.getDueAtMillis(ReplicaSchedule.selectMembers(quorums, rankedMembers)));
+                deadlineMillis,
+                Math.max(
+                        firstBatchAtMillis,
+                        key.schedule.getDueAtMillis(ReplicaSchedule.selectMembers(quorums, rankedMembers))));
         if (nowMillis < dueAtMillis) {
             scheduleBatch(dueAtMillis - nowMillis);
         } else if (context.budget().acquireBatch(openBatch.size())) {
@@ -112,7 +132,7 @@ final class KeyBatcher {
         boolean awaitsClosestGroup = !closestGroup.isFailing();
         new AttestationCollector(context, key, groups, tree.getRoot(), attestations -> {
                     if (awaitsClosestGroup) {
-                        closestGroup.recordResult(groups, attestations.keySet());
+                        recordSigners(groups, attestations.keySet());
                     }
                     collectionMillis += ((double) (context.getMonotonicMillis() - nowMillis) - collectionMillis) / 4;
                     answerBatch(batch, tree::getPath, attestations);
@@ -127,15 +147,21 @@ final class KeyBatcher {
                             key,
                             groups,
                             tree.getRoot(),
-                            attestations -> closestGroup.recordResult(groups, attestations.keySet()))
+                            attestations -> recordSigners(groups, attestations.keySet()))
                     .start(List.of(ReplicaGroups.getReadQuorum(groups.closest())), groups.closest(), groups.closest());
         }
+    }
+
+    /** Blaming an overloaded closest group would add probes to its load, and make each client fetch two answers. */
+    private void recordSigners(ReplicaGroups groups, Set<Contact> signers) {
+        closestGroup.recordResult(groups, key.schedule.findResponsiveReplicas(signers));
     }
 
     private void answerBatch(
             List<PendingQuery> batch,
             IntFunction<List<byte[]>> paths,
             Map<Contact, Attestation> attestationsByReplica) {
+        attested |= !attestationsByReplica.isEmpty();
         int windowMillis = key.schedule.getWindowMillis(attestationsByReplica.keySet());
         List<Attestation> attestations = List.copyOf(attestationsByReplica.values());
         Counter counter = attestations.isEmpty()

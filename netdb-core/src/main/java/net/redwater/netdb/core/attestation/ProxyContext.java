@@ -1,11 +1,15 @@
 package net.redwater.netdb.core.attestation;
 
 import java.util.Optional;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -15,12 +19,24 @@ record ProxyContext(
         Environment environment,
         NetworkDefinition network,
         MembershipView membership,
+        RecordKey routerKey,
         Channel directChannel,
         ProxyBudget budget,
         AnswerQueue answerQueue,
         ProxyCounters counters) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
+    }
+
+    /** Returns this floodfill's index in the {@link ProxyRanking} of {@code routingKey}, or -1 if it is not ranked. */
+    int findOwnRank(RoutingKey routingKey) {
+        FloodfillTable table = membership.getTable();
+        return ProxyRanking.findProxies(
+                        table, routingKey, table.getReplicas(routingKey).getMembers(), Referral.MAX_PROXY_COUNT)
+                .stream()
+                .map(Contact::routerKey)
+                .toList()
+                .indexOf(routerKey);
     }
 
     /** Returns the record in {@code bytes}, expired or not, if it is authentic and belongs under {@code routingKey}. */

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -26,6 +27,7 @@ public final class ProxyServer implements RequestHandler {
             Environment environment,
             NetworkDefinition network,
             MembershipView membership,
+            RecordKey routerKey,
             Channel directChannel,
             KeyCapacity capacity,
             DoubleSupplier uplinkDelayMillis) {
@@ -34,6 +36,7 @@ public final class ProxyServer implements RequestHandler {
                 environment,
                 network,
                 membership,
+                routerKey,
                 directChannel,
                 budget,
                 new AnswerQueue(environment, budget, uplinkDelayMillis),
@@ -43,7 +46,7 @@ public final class ProxyServer implements RequestHandler {
     @Override
     public void handleRequest(IncomingRequest request) {
         ProxyQuery query = ProxyQuery.decode(request.getPayload());
-        if (!context.membership().isReady() || context.membership().isIsolated()) {
+        if (!context.membership().isReadable()) {
             request.refuse(new DirectoryReply.NotReady().encode());
         } else if (request.requestAdmission(query.routingKey().suffix())) {
             batchers.computeIfAbsent(query.routingKey(), routingKey -> new KeyBatcher(context, routingKey))

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
@@ -23,6 +25,9 @@ final class ReplicaSchedule {
 
         /** Whether its last round ended without its attestation, if only because it is the most distant. */
         boolean missed;
+
+        /** Whether it has sent BUSY since its last attestation. */
+        boolean refused;
 
         long askedAtMillis = Long.MIN_VALUE;
         double unreportedLookupCount;
@@ -123,6 +128,7 @@ final class ReplicaSchedule {
     void recordAttestation(Contact replica, long askedAtMillis, int intervalMillis) {
         Entry entry = getEntry(replica);
         entry.missed = false;
+        entry.refused = false;
         entry.ownIntervalMillis = intervalMillis;
         defaultIntervalMillis = intervalMillis;
         recordQuery(replica, askedAtMillis);
@@ -130,6 +136,21 @@ final class ReplicaSchedule {
 
     void recordMiss(Contact replica) {
         getEntry(replica).missed = true;
+    }
+
+    void recordRefusal(Contact replica) {
+        getEntry(replica).refused = true;
+    }
+
+    /** Returns {@code signers}, and the replicas that refuse if the signers' intervals show the overload to be real. */
+    Set<Contact> findResponsiveReplicas(Set<Contact> signers) {
+        Set<Contact> responsive = new HashSet<>(signers);
+        if (getWindowMillis(signers) == BatchWindow.MAX_MILLIS) {
+            entries.keySet().stream()
+                    .filter(replica -> getEntry(replica).refused)
+                    .forEach(responsive::add);
+        }
+        return responsive;
     }
 
     /** Backs off from a replica that may be too overloaded to state a longer interval. */

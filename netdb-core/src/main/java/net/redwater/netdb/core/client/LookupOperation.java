@@ -74,6 +74,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
     @Override
     public @Nullable Request createRequest(Attempt attempt) {
         ReplicaGroups groups = getGroups();
+        Request claimRequest = proxyAttempts.isActive() ? replicaAttempts.createClaimRequest(attempt, groups) : null;
+        if (claimRequest != null) {
+            return claimRequest;
+        }
         Request proxyRequest = proxyAttempts.createRequest(attempt, groups);
         if (proxyRequest != null) {
             return proxyRequest;
@@ -112,7 +116,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (finishIfComplete(groups, false)) {
             return 0;
         }
-        if (proxyAttempts.hasFreeAttempts()) {
+        if (proxyAttempts.isActive()) {
             return proxyAttempts.getRetryDelayMillis();
         }
         // The retry_after of a few, which may be Sybils, must not delay the replicas that have yet to be heard.
@@ -122,7 +126,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     @Override
     public Optional<OperationResult> findOverloadResult() {
-        if (proxyAttempts.hasFreeAttempts()) {
+        if (proxyAttempts.isActive()) {
             return Optional.empty();
         }
         return states.areOverloaded(getGroups()) ? states.findBusyResult() : proxyAttempts.findBusyResult();

@@ -25,13 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts of one lookup that go to proxies instead of replicas: when to make one, and what its response proves. */
 final class ProxyAttempts {
-    /** After this time without an answer the replicas may get one attempt. It rescues only a small crowd from its proxies. */
-    private static final long FALLBACK_DELAY_MILLIS = 5000;
-
-    /** The replicas can bear the lookups of about this many proxies, so only that share of a crowd falls back. */
-    private static final int FALLBACK_PROXY_COUNT = 2;
-
-    /** When this many proxies lack a quorum, the replicas are at fault, and direct queries would add to their load. */
+    /** When this many proxies lack a quorum, the replicas are probably overloaded. */
     private static final int MIN_FAILED_BATCH_COUNT = 2;
 
     /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
@@ -40,7 +34,9 @@ final class ProxyAttempts {
     /** A primary and both spares. Senior proxies are drawn at random, so that many are rarely all hostile. */
     private static final int MIN_OVERLOADED_PROXY_COUNT = 3;
 
-    private static final int FREE_ATTEMPT_COUNT = 3;
+    /** Refusals of this many attempts only widen the range of proxies. Further ones show that all proxies are full. */
+    private static final int IMMEDIATE_ATTEMPT_COUNT = 2;
+
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private static final long MIN_TRANSFER_MILLIS = 550;
@@ -51,10 +47,10 @@ final class ProxyAttempts {
     private final ReadTally tally;
     private final ProxySelector selector;
     private final ProxyRequestFactory requestFactory;
+    private final ProxyFallback fallback;
     private final Map<Integer, ProxyRequest> requestsByAttemptIndex = new HashMap<>();
     private final Set<Contact> seniorOnlyProxies = new HashSet<>();
     private int statedWindowMillis;
-    private long fallbackAtMillis;
     private long lastResponseMillis;
     private int failedBatchCount;
     private boolean enabled;
@@ -72,8 +68,8 @@ final class ProxyAttempts {
         this.states = states;
         this.tally = tally;
         selector = new ProxySelector(context, routingKey);
-        requestFactory = new ProxyRequestFactory(context, key, routingKey, selector);
-        fallbackAtMillis = context.getMonotonicMillis() + FALLBACK_DELAY_MILLIS;
+        requestFactory = new ProxyRequestFactory(context, key, routingKey, selector, tally);
+        fallback = new ProxyFallback(context);
         Referral referral = context.hotKeys().getReferral(key);
         enabled = referral.isHot() && context.environment().random().nextInt(100) < referral.proxiedPercent();
     }
@@ -85,28 +81,31 @@ final class ProxyAttempts {
             discardRoute(pendingAttempt);
         }
         enabled |= attempt.index() > 0 && isHot();
-        boolean due = enabled && (isHot() ? !acquireFallback(attempt) : requestsByAttemptIndex.isEmpty());
-        ProxyRequest sent =
-                due ? requestFactory.createRequest(attempt, groups.getMembers(), invalidAnswerReceived) : null;
+        List<Contact> replicas = enabled && isHot() ? fallback.pollReplicas(attempt, groups.closest()) : List.of();
+        if (!replicas.isEmpty()) {
+            return addRequest(attempt, requestFactory.createFallbackRequest(attempt, replicas));
+        }
+        boolean due = enabled && (isHot() || requestsByAttemptIndex.isEmpty());
+        int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - seniorOnlyProxies.size());
+        ProxyRequest sent = due
+                ? requestFactory.createRequest(attempt, groups.getMembers(), requiredCount, invalidAnswerReceived)
+                : null;
         if (sent == null) {
             exhausted |= due;
             pendingAttempt = null;
             return null;
         }
-        requestsByAttemptIndex.put(attempt.index(), sent);
         pendingAttempt = attempt;
-        return sent.request();
+        return addRequest(attempt, sent);
     }
 
     boolean containsAttempt(Attempt attempt) {
         return requestsByAttemptIndex.containsKey(attempt.index());
     }
 
-    /** Returns whether the lookup has yet to make the attempts that cost no retry budget. */
-    boolean hasFreeAttempts() {
-        return enabled
-                && !exhausted
-                && (requestsByAttemptIndex.size() < (isHot() ? FREE_ATTEMPT_COUNT : 1) || pendingAttempt != null);
+    /** Returns whether the lookup awaits proxies or will ask more. Their refusals never end it, since they may be lies. */
+    boolean isActive() {
+        return enabled && !exhausted && (isHot() || requestsByAttemptIndex.isEmpty() || pendingAttempt != null);
     }
 
     /** Returns a BUSY result if all proxies of the latest response refused. */
@@ -114,26 +113,31 @@ final class ProxyAttempts {
         return overloaded ? Optional.of(new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS)) : Optional.empty();
     }
 
-    /** Allows for the batch window, the pacing of replies, and the round trips of query, spare and attestation. */
     long getHedgeDelayMillis(Attempt attempt) {
-        return getSentRequest(attempt).windowMillis() * 7L / 4
-                + Math.max(MIN_TRANSFER_MILLIS, attempt.tunnel().getRoundTripMillis() * 5 / 4);
+        return Math.max(0, getRetryDelayMillis()) - attempt.hedgeRoundTripMillis();
     }
 
-    /** Returns the time until the latest attempt is late, so that the response to an earlier one starts no other. */
+    /** Returns the time until the fallback is due or the pending attempt is late, so that no other response hedges it. */
     long getRetryDelayMillis() {
-        return pendingAttempt == null
-                ? 0
-                : pendingAttempt.startMillis()
-                        + pendingAttempt.tunnel().getRoundTripMillis()
-                        + getHedgeDelayMillis(pendingAttempt)
-                        - context.getMonotonicMillis();
+        if (pendingAttempt == null || requestFactory.isDuplicateDue()) {
+            return 0;
+        }
+        // This allows for the batch window, the pacing of answers, and the round trips of query, spare and attestation.
+        long roundTripMillis = pendingAttempt.tunnel().getRoundTripMillis();
+        long lateAtMillis = pendingAttempt.startMillis()
+                + pendingAttempt.hedgeRoundTripMillis()
+                + getSentRequest(pendingAttempt).windowMillis() * 7L / 4
+                + Math.max(MIN_TRANSFER_MILLIS, roundTripMillis * 5 / 4);
+        return (isHot() ? Math.min(lateAtMillis, fallback.getDueAtMillis()) : lateAtMillis)
+                - context.getMonotonicMillis();
     }
 
-    /** Returns the time before which no attempt is due: while batches fail, more queries would only enlarge them. */
+    /** Returns the time before which no attempt is due: while batches fail or proxies are full, queries add to the cause. */
     long getEarliestAttemptMillis() {
-        return failedBatchCount >= MIN_FAILED_BATCH_COUNT && isHot()
-                ? lastResponseMillis + BUSY_RETRY_AFTER_MILLIS
+        boolean backingOff = failedBatchCount >= MIN_FAILED_BATCH_COUNT
+                || (overloaded && requestsByAttemptIndex.size() > IMMEDIATE_ATTEMPT_COUNT);
+        return backingOff && isHot()
+                ? Math.min(lastResponseMillis + BUSY_RETRY_AFTER_MILLIS, fallback.getDueAtMillis())
                 : Long.MIN_VALUE;
     }
 
@@ -194,15 +198,9 @@ final class ProxyAttempts {
         }
     }
 
-    /** Returns whether {@code attempt} is the one that this lookup of a hot key may send to the replicas. */
-    private boolean acquireFallback(Attempt attempt) {
-        if (attempt.startMillis() < fallbackAtMillis || failedBatchCount >= MIN_FAILED_BATCH_COUNT || overloaded) {
-            return false;
-        }
-        fallbackAtMillis = Long.MAX_VALUE;
-        return context.environment().random().nextDouble()
-                        * context.hotKeys().getReferral(key).proxyCount()
-                < FALLBACK_PROXY_COUNT;
+    private Request addRequest(Attempt attempt, ProxyRequest sent) {
+        requestsByAttemptIndex.put(attempt.index(), sent);
+        return sent.request();
     }
 
     private boolean isHot() {

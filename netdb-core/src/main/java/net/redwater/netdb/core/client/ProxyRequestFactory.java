@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the requests of one lookup to proxies, with as much redundancy as its crowd can afford. */
 final class ProxyRequestFactory {
-    /** The last relay cannot tell a lie from an answer, so in a retry it fetches this many. */
+    /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
     private static final int RETRY_ANSWER_COUNT = 2;
 
-    /** Further failures are more likely due to overload than to hostile proxies. */
+    /** Further failures are more likely due to overload than to hostile proxies, so a lookup risks them until it is late. */
     private static final int SURPLUS_ATTEMPT_COUNT = 3;
 
     /** About the window that replicas with 128 KB/s impose. */
@@ -34,21 +34,26 @@ final class ProxyRequestFactory {
     private final RecordKey key;
     private final RoutingKey routingKey;
     private final ProxySelector selector;
+    private final ReadTally tally;
+    private boolean duplicateDue;
 
-    ProxyRequestFactory(ClientContext context, RecordKey key, RoutingKey routingKey, ProxySelector selector) {
+    ProxyRequestFactory(
+            ClientContext context, RecordKey key, RoutingKey routingKey, ProxySelector selector, ReadTally tally) {
         this.context = context;
         this.key = key;
         this.routingKey = routingKey;
         this.selector = selector;
+        this.tally = tally;
     }
 
     /** Returns null if no floodfill is left to ask. */
     @Nullable
-    ProxyRequest createRequest(Attempt attempt, List<Contact> replicas, boolean invalidAnswerReceived) {
+    ProxyRequest createRequest(
+            Attempt attempt, List<Contact> replicas, int requiredCount, boolean invalidAnswerReceived) {
         HotKeys hotKeys = context.hotKeys();
         Referral referral = hotKeys.getReferral(key);
         int proxyCount = (referral.isHot() ? referral : HotKeys.ASSUMED_REFERRAL).proxyCount();
-        HotKeys.Route route = hotKeys.getRoute(key, attempt.tunnel());
+        HotKeys.Route route = getRoute(attempt);
         if (ProxySelector.isRouteOutdated(route, proxyCount)) {
             route = route.withoutProxies();
         }
@@ -56,31 +61,71 @@ final class ProxyRequestFactory {
         // For a key that may be cold, a surplus proxy would cost the replicas a whole batch.
         boolean surplus = referral.isHot()
                 && !congested
-                && attempt.index() < SURPLUS_ATTEMPT_COUNT
+                && (attempt.index() < SURPLUS_ATTEMPT_COUNT || selector.isLate(attempt))
                 && selector.allowsSurplus(proxyCount);
-        boolean redundant = route.proxies().isEmpty() && (invalidAnswerReceived || (surplus && attempt.index() > 0));
-        int requiredCount = hotKeys.getAnswerCount(key);
-        int answerCount = redundant ? RETRY_ANSWER_COUNT : requiredCount;
+        duplicateDue = !duplicateDue
+                && surplus
+                && attempt.index() > 0
+                && route.proxies().isEmpty();
+        int answerCount = invalidAnswerReceived && route.proxies().isEmpty() ? RETRY_ANSWER_COUNT : requiredCount;
         ProxySelector.Selection selection =
                 selector.selectProxies(attempt, replicas, proxyCount, route.proxies(), answerCount, surplus);
         if (selection.primaries().isEmpty()) {
             return null;
         }
         int attachmentLimit = Math.min(answerCount, selection.primaries().size());
-        ProxyQuery query = new ProxyQuery(
-                routingKey,
-                context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES),
-                route.getKnownStamp(),
-                100 * attachmentLimit / selection.primaries().size());
+        ProxyQuery query =
+                createQuery(route, 100 * attachmentLimit / selection.primaries().size());
         List<Request.Target> targets = selection.createTargets(query.encode());
-        Request.CompletionRule rule =
-                new Request.CompletionRule((1 << targets.size()) - 1, Math.min(attachmentLimit, requiredCount));
+        int targetMask = (1 << targets.size()) - 1;
+        Request.CompletionRule rule = new Request.CompletionRule(targetMask, Math.min(attachmentLimit, requiredCount));
+        // A liar needs no batch, so it could complete the request before an honest proxy has accepted it.
+        List<Request.CompletionRule> rules = invalidAnswerReceived && selector.allowsSurplus(proxyCount)
+                ? List.of(rule, new Request.CompletionRule(targetMask, attachmentLimit))
+                : List.of(rule);
         return new ProxyRequest(
-                new Request(targets, List.of(rule), attachmentLimit, null, false, Request.MAX_TIMEOUT_MILLIS),
+                new Request(targets, rules, attachmentLimit, null, false, Request.MAX_TIMEOUT_MILLIS),
                 query,
                 proxyCount,
                 route,
                 estimateWindowMillis(selection, route, congested));
+    }
+
+    /**
+     * Returns whether the latest request is a retry that another should accompany. One request for two answers would wait
+     * for the slower, whereas two requests end with the faster.
+     */
+    boolean isDuplicateDue() {
+        return duplicateDue;
+    }
+
+    /** Returns a request that awaits the answers of all {@code replicas}, so that none can displace another's. */
+    ProxyRequest createFallbackRequest(Attempt attempt, List<Contact> replicas) {
+        HotKeys.Route route = getRoute(attempt).withoutProxies();
+        ProxyQuery query = createQuery(route, 100);
+        List<Request.Target> targets = Request.Target.createAll(replicas, query.encode());
+        return new ProxyRequest(
+                new Request(targets, List.of(), targets.size(), null, false, ProxyFallback.TIMEOUT_MILLIS),
+                query,
+                0,
+                route,
+                0);
+    }
+
+    /** Like a retry to the replicas, one to proxies names the record that this lookup has already received. */
+    private HotKeys.Route getRoute(Attempt attempt) {
+        HotKeys.Route route = context.hotKeys().getRoute(key, attempt.tunnel());
+        return tally.getNewestStamp().isNewerThan(route.getKnownStamp())
+                ? new HotKeys.Route(route.proxies(), route.proxyCount(), route.windowMillis(), tally.getNewestRecord())
+                : route;
+    }
+
+    private ProxyQuery createQuery(HotKeys.Route route, int pullPercent) {
+        return new ProxyQuery(
+                routingKey,
+                context.environment().generateRandomBytes(ProxyQuery.NONCE_BYTES),
+                route.getKnownStamp(),
+                pullPercent);
     }
 
     private static int estimateWindowMillis(ProxySelector.Selection selection, HotKeys.Route route, boolean congested) {

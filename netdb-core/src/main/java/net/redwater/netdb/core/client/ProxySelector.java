@@ -29,6 +29,9 @@ final class ProxySelector {
     /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
     private static final double COUNT_TOLERANCE = 1.5;
 
+    /** From this time on a lookup draws from all ranks, because the first ones may be hostile. */
+    private static final long LATE_DELAY_MILLIS = 3000;
+
     /** The proxies of one attempt. The last relay asks a spare if a primary refuses or does not accept in time. */
     record Selection(List<Contact> primaries, List<Contact> spares, int range) {
         List<Request.Target> createTargets(byte[] payload) {
@@ -41,16 +44,22 @@ final class ProxySelector {
     private final ClientContext context;
     private final RoutingKey routingKey;
     private final Set<Contact> askedProxies = new HashSet<>();
+    private final long lateAtMillis;
     private double widening = 1;
 
     ProxySelector(ClientContext context, RoutingKey routingKey) {
         this.context = context;
         this.routingKey = routingKey;
+        lateAtMillis = context.getMonotonicMillis() + LATE_DELAY_MILLIS;
     }
 
     /** Returns whether {@code proxyCount} has grown so much that the proxies of {@code route} have too many clients. */
     static boolean isRouteOutdated(HotKeys.Route route, int proxyCount) {
         return proxyCount > route.proxyCount() * COUNT_TOLERANCE;
+    }
+
+    boolean isLate(Attempt attempt) {
+        return attempt.startMillis() >= lateAtMillis;
     }
 
     /** Returns whether the proxies of a crowd of {@code proxyCount} can afford queries and answers that go unused. */
@@ -69,8 +78,11 @@ final class ProxySelector {
             List<Contact> knownProxies,
             int answerCount,
             boolean surplus) {
-        int range = (int) Math.min(
-                Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, askedProxies.size() + answerCount + 1));
+        int range = isLate(attempt)
+                ? Referral.MAX_PROXY_COUNT
+                : (int) Math.min(
+                        Referral.MAX_PROXY_COUNT,
+                        Math.max(proxyCount * widening, askedProxies.size() + answerCount + 1));
         List<Contact> ranking = ProxyRanking.findProxies(
                 context.membership().getTable(),
                 routingKey,

@@ -103,6 +103,22 @@ final class ReplicaAttempts {
     }
 
     /**
+     * Returns a request to the replicas whose unbacked claims are all that keeps the lookup from its result, or null if
+     * there are none. Proxies omit such claims, so no further answer of theirs would settle them.
+     */
+    @Nullable
+    Request createClaimRequest(Attempt attempt, ReplicaGroups groups) {
+        if (!Quorum.areMet(groups.getReadQuorums(), tally::hasFirmAnswer)) {
+            return null;
+        }
+        List<Contact> claimants = groups.getMembers().stream()
+                .filter(member -> attempt.canReach(member) && tally.findUnbackedClaim(member) != null)
+                .filter(member -> states.getState(member).getMissCount() == 0)
+                .toList();
+        return createQueries(attempt, claimants, List.of(), List.of(), Request.MAX_ATTACHMENTS);
+    }
+
+    /**
      * Seniors are the busiest replicas, and hedges are most frequent in an overload. So a hedge asks the seniors that no
      * read quorum needs only if the others are late.
      */

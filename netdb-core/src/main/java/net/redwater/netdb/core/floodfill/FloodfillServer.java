@@ -142,7 +142,13 @@ public final class FloodfillServer implements RequestHandler {
                 readinessTracker,
                 new LookupHandler(environment.metrics(), store, readinessTracker, placement, referralPolicy, attester),
                 new ProxyServer(
-                        environment, network, membership, directChannel, capacity, loadControl::getQueueDelayMillis),
+                        environment,
+                        network,
+                        membership,
+                        identity.key(),
+                        directChannel,
+                        capacity,
+                        loadControl::getQueueDelayMillis),
                 new StoreHandler(environment, loadControl, admission, placement, store, flooder),
                 new ReconciliationHandler(environment.crypto(), placement, store));
     }

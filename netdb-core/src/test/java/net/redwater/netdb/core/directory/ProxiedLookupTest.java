@@ -3,41 +3,21 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import net.redwater.netdb.core.attestation.AttestQuery;
-import net.redwater.netdb.core.attestation.Attester;
-import net.redwater.netdb.core.attestation.KeyCapacity;
+import net.redwater.netdb.core.attestation.Attestation;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
-import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
-import net.redwater.netdb.core.exchange.Request;
-import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.record.ServiceRecord;
-import net.redwater.netdb.core.record.SignedRecord;
-import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 
 /** Lookups of a key whose replicas have no bandwidth for clients. */
-class ProxiedLookupTest {
-    private static final Referral REFERRAL = new Referral(2, 100);
-
-    private final DirectoryFixture fixture = new DirectoryFixture(40);
-    private final DirectoryClient client = createClient("reader");
-    private final List<DirectoryFixture.Router> replicas =
-            fixture.table.getReplicas(fixture.routingKey).getMembers().stream()
-                    .map(fixture.floodfills::get)
-                    .toList();
-    private final List<DirectoryFixture.Router> proxies = fixture.floodfills.values().stream()
-            .filter(router -> !replicas.contains(router))
-            .toList();
-
+class ProxiedLookupTest extends ProxyTestBase {
     @Test
     void newClientGetsThroughWhenReplicasAreBusy() {
         fixture.publish(1);
@@ -92,6 +72,24 @@ class ProxiedLookupTest {
     }
 
     @Test
+    void unbackedClaimOfADirectAnswerDoesNotDelayTheResultUntilTheTimeout() {
+        fixture.publish(1);
+        keepKeyHot();
+        refuseLookups(replicas);
+        byte[] claim = new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), false).encode();
+        List<DirectoryFixture.Router> liar = fixture.getClosest().subList(0, 1);
+        overrideHandlers(liar, RequestType.LOOKUP, request -> request.reply(claim, null));
+        overrideHandlers(liar, RequestType.ATTEST, request -> {});
+        fixture.getClosest().get(1).handlerOverrides.remove(RequestType.LOOKUP);
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+
+        assertFound(lookup(createClient("other reader")), 1);
+
+        assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                .isLessThan(2000);
+    }
+
+    @Test
     void provisionalAttestationsDoNotDisplaceFirmOnes() {
         fixture.getClosest()
                 .subList(0, 2)
@@ -126,7 +124,10 @@ class ProxiedLookupTest {
         refuseLookups(replicas);
         overrideHandlers(proxies, RequestType.PROXY, request -> request.reply(new byte[0], oldAnswer));
 
-        assertThat(lookup(client)).isInstanceOf(OperationResult.Busy.class);
+        assertFound(lookup(client), 2);
+
+        overrideHandlers(replicas, RequestType.PROXY, request -> request.reply(new byte[0], oldAnswer));
+        assertThat(lookup(createClient("other reader"))).isInstanceOf(OperationResult.Busy.class);
     }
 
     @Test
@@ -341,6 +342,39 @@ class ProxiedLookupTest {
     }
 
     @Test
+    void replicasThatRefuseABatchAreNotAskedAgain() {
+        List<IncomingRequest> queries = new ArrayList<>();
+        overrideHandlers(replicas, RequestType.ATTEST, request -> {
+            queries.add(request);
+            request.shedHotKeyQuery();
+        });
+
+        fixture.<Response>awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+
+        assertThat(queries).hasSameSizeAs(replicas);
+    }
+
+    @Test
+    void closestGroupIsNotLeftOutForRefusingDuringAnOverload() {
+        referral = new Referral(Referral.MAX_PROXY_COUNT, 100);
+        keepKeyHot();
+        overrideHandlers(getJuniorReplicas(), RequestType.ATTEST, IncomingRequest::shedHotKeyQuery);
+        fixture.<Response>awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+        getJuniorReplicas().forEach(replica -> replica.handlerOverrides.clear());
+
+        Response response = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+
+        List<Attestation> attestations =
+                ProxyAnswer.decode(response.replies().get(0).attachment()).attestations();
+        assertThat(fixture.getClosest())
+                .filteredOn(replica -> attestations.stream()
+                        .anyMatch(attestation -> Arrays.equals(
+                                attestation.publicKey(),
+                                replica.identity.signingKeyPair().publicKey())))
+                .hasSizeGreaterThanOrEqualTo(5);
+    }
+
+    @Test
     void queriesForColdKeysAreNotAmplifiedAndDoNotDisplaceAHotKey() {
         for (int index = 0; index < 500; index++) {
             sendProxyQuery(new RoutingKey(index, index), response -> {});
@@ -353,95 +387,5 @@ class ProxiedLookupTest {
 
         assertThat(sumCounters("floodfill_attestations")).isLessThan(300);
         assertThat(sumCounters("proxy_answers")).isBetween(58L, 75L);
-    }
-
-    /** Makes every answer and attestation a referral, and lets the client settle on a proxy. */
-    private void keepKeyHot() {
-        for (DirectoryFixture.Router replica : replicas) {
-            SignedRecord record = replica.server.getRecords().get(fixture.routingKey);
-            attestAnswer(
-                    replica,
-                    new DirectoryReply.Answer(record == null ? VersionStamp.NONE : record.getStamp(), false, REFERRAL),
-                    record == null ? null : record.getBytes());
-        }
-        referLookups(replicas);
-        lookup(client);
-        lookup(client);
-    }
-
-    private static void attestAnswer(DirectoryFixture.Router replica, DirectoryReply.Answer answer, byte[] record) {
-        Attester attester = new Attester(
-                replica.host.getEnvironment(),
-                TestRecords.PARAMETERS.networkId(),
-                replica.identity.signingKeyPair(),
-                new KeyCapacity(128_000, 4000),
-                () -> 0);
-        replica.handlerOverrides.put(RequestType.ATTEST, request -> {
-            AttestQuery query = AttestQuery.decode(request.getPayload());
-            request.reply(
-                    attester.createReply(query.challenge(), answer),
-                    answer.stamp().isNewerThan(query.knownStamp()) ? record : null);
-        });
-    }
-
-    private List<DirectoryFixture.Router> getJuniorReplicas() {
-        return replicas.stream()
-                .filter(replica -> !fixture.table.isSenior(replica.contact.getPosition()))
-                .toList();
-    }
-
-    private long countDirectQueries(Runnable action) {
-        List<IncomingRequest> queries = new ArrayList<>();
-        overrideHandlers(replicas, RequestType.LOOKUP, queries::add);
-        action.run();
-        return queries.size();
-    }
-
-    private DirectoryClient createClient(String name) {
-        return fixture.clientRouter.factory.createClient(name, fixture.clientRouter);
-    }
-
-    private OperationResult lookup(DirectoryClient reader) {
-        return fixture.awaitResult(callback -> reader.lookup(fixture.records.service.address(), callback));
-    }
-
-    private void sendProxyQuery(RoutingKey routingKey, Consumer<Response> callback) {
-        byte[] nonce = fixture.clientRouter.host.getEnvironment().generateRandomBytes(ProxyQuery.NONCE_BYTES);
-        fixture.clientRouter.channel.send(
-                Request.createSingle(
-                        proxies.get(0).contact,
-                        new ProxyQuery(routingKey, nonce, VersionStamp.NONE, 100).encode(),
-                        Request.MAX_TIMEOUT_MILLIS),
-                callback);
-    }
-
-    private long sumCounters(String name) {
-        return fixture.floodfills.values().stream()
-                .mapToLong(router -> router.host.getCounterValue(name))
-                .sum();
-    }
-
-    private static void refuseLookups(List<DirectoryFixture.Router> routers) {
-        overrideHandlers(routers, RequestType.LOOKUP, IncomingRequest::shedHotKeyQuery);
-    }
-
-    private static void referLookups(List<DirectoryFixture.Router> routers) {
-        overrideHandlers(
-                routers,
-                RequestType.LOOKUP,
-                request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE, false, REFERRAL).encode(), null));
-    }
-
-    private static void overrideHandlers(
-            List<DirectoryFixture.Router> routers, RequestType type, RequestHandler handler) {
-        routers.forEach(router -> router.handlerOverrides.put(type, handler));
-    }
-
-    private static void assertFound(OperationResult result, long expectedTunnelId) {
-        assertThat(result).isInstanceOfSatisfying(OperationResult.Found.class, found -> {
-            assertThat(found.confirmed()).isTrue();
-            assertThat(((ServiceRecord) found.body()).entryPoints().get(0).tunnelId())
-                    .isEqualTo(expectedTunnelId);
-        });
     }
 }

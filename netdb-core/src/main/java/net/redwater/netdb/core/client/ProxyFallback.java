@@ -1,0 +1,54 @@
+package net.redwater.netdb.core.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.collection.RandomSelection;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+
+/**
+ * Chooses the replicas that a late lookup of a hot key asks to act as its proxies: first one of the closest group, then
+ * as many more as may be faulty. So one of them is honest, whatever all other floodfills do.
+ *
+ * <p>Faulty proxies can imitate every sign of overloaded replicas, so no response may suppress this fallback. That is
+ * affordable because a replica gets at most 3 in 8 of the late lookups, and serves them after all its other work.
+ */
+final class ProxyFallback {
+    private static final long FIRST_DELAY_MILLIS = 4000;
+
+    /** A faulty replica can hold back the second response for {@link #TIMEOUT_MILLIS}, which must fit in the lookup. */
+    private static final long SECOND_DELAY_MILLIS = 5000;
+
+    static final int TIMEOUT_MILLIS = 2500;
+
+    private final ClientContext context;
+    private final long startMillis;
+    private final List<Contact> askedReplicas = new ArrayList<>();
+    private long dueAtMillis;
+
+    ProxyFallback(ClientContext context) {
+        this.context = context;
+        startMillis = context.getMonotonicMillis();
+        dueAtMillis = startMillis + FIRST_DELAY_MILLIS;
+    }
+
+    long getDueAtMillis() {
+        return dueAtMillis;
+    }
+
+    /** Returns the replicas that {@code attempt} is to ask, or none if no fallback is due. */
+    List<Contact> pollReplicas(Attempt attempt, List<Contact> closestGroup) {
+        if (attempt.startMillis() < dueAtMillis) {
+            return List.of();
+        }
+        boolean first = attempt.startMillis() < startMillis + SECOND_DELAY_MILLIS;
+        dueAtMillis = first ? startMillis + SECOND_DELAY_MILLIS : Long.MAX_VALUE;
+        List<Contact> replicas = RandomSelection.selectElements(
+                context.environment().random(),
+                closestGroup,
+                first ? 1 : ReplicaGroups.getWeakQuorum(closestGroup).requiredCount() - askedReplicas.size(),
+                replica -> attempt.canReach(replica) && !askedReplicas.contains(replica));
+        askedReplicas.addAll(replicas);
+        return replicas;
+    }
+}

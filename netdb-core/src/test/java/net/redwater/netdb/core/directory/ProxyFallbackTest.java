@@ -1,0 +1,80 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.attestation.ProxyAnswer;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Lookups of a very hot key that only its replicas serve honestly. */
+class ProxyFallbackTest extends ProxyTestBase {
+    /** What a faulty proxy does with each query. */
+    enum Fault implements RequestHandler {
+        SILENT,
+        STALLING,
+        BUSY,
+        INVALID_ANSWER,
+        FAILED_BATCH;
+
+        @Override
+        public void handleRequest(IncomingRequest request) {
+            switch (this) {
+                case SILENT -> {}
+                case STALLING -> request.announceAttachment(2000);
+                case BUSY -> request.refuse(new DirectoryReply.Busy(1000).encode());
+                case INVALID_ANSWER -> request.reply(new byte[0], new byte[900]);
+                case FAILED_BATCH ->
+                    request.reply(new byte[0], new ProxyAnswer(50, List.of(), List.of(), new byte[0]).encode());
+            }
+        }
+    }
+
+    @BeforeEach
+    void createLargestCrowd() {
+        fixture.publish(1);
+        referral = new Referral(Referral.MAX_PROXY_COUNT, 100);
+        keepKeyHot();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lookupsSucceedWithoutDirectQueriesWhenEveryProxyAndTwoReplicasAreFaulty(Fault fault) {
+        overrideHandlers(proxies, RequestType.PROXY, fault);
+        overrideHandlers(fixture.getClosest().subList(0, 2), RequestType.PROXY, fault);
+
+        for (int index = 0; index < 6; index++) {
+            assertThat(countDirectQueries(() -> assertFound(lookup(client), 1))).isZero();
+        }
+    }
+
+    @Test
+    void replicasOnOneSideOfAPartitionActAsProxies() {
+        overrideHandlers(proxies, RequestType.PROXY, Fault.SILENT);
+        replicas.forEach(replica -> replica.setIsolated(true));
+
+        assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void oneLookupAsksOnlyThreeOfTheClosestGroup() {
+        overrideHandlers(proxies, RequestType.PROXY, Fault.SILENT);
+        List<DirectoryFixture.Router> askedReplicas = new ArrayList<>();
+        for (DirectoryFixture.Router replica : replicas) {
+            replica.handlerOverrides.put(RequestType.PROXY, request -> {
+                askedReplicas.add(replica);
+                Fault.BUSY.handleRequest(request);
+            });
+        }
+
+        assertThat(countDirectQueries(() -> lookup(client))).isZero();
+
+        assertThat(askedReplicas).hasSize(3).doesNotHaveDuplicates().isSubsetOf(fixture.getClosest());
+    }
+}
