@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.LongAdder;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.network.LinkModel;
+import net.redwater.netdb.testbed.network.MissingLinks;
 import net.redwater.netdb.testbed.network.Partition;
 import net.redwater.netdb.testbed.plan.Group;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -33,6 +34,8 @@ final class RunContext {
         NetworkSettings network = plan.getScenario().network();
         Range rttMillis = network.linkRttMillis();
         linkModel = new LinkModel(plan.getScenario().seed(), rttMillis.min(), rttMillis.max(), network.lossPercent());
+        linkModel.setMissingLinks(new MissingLinks(
+                plan.getScenario().seed(), network.missingLinkRouterPercent(), network.missingLinkPercent()));
     }
 
     /** Returns null until the end of the setup is decided. */

@@ -14,6 +14,7 @@ public final class LinkModel {
     private final long maxOneWayDelayMicros;
     private final double lossProbability;
     private final List<Partition> partitions = new CopyOnWriteArrayList<>();
+    private volatile MissingLinks missingLinks = MissingLinks.NONE;
 
     /**
      * Creates a model in which each pair of routers has a fixed round-trip time, uniform in the given range.
@@ -42,7 +43,7 @@ public final class LinkModel {
 
     /** Returns the propagation delay between two routers, which is the same in both directions. */
     public long getOneWayDelayMicros(int firstIndex, int secondIndex) {
-        long pair = ((long) Math.min(firstIndex, secondIndex) << Integer.SIZE) | Math.max(firstIndex, secondIndex);
+        long pair = getPairKey(firstIndex, secondIndex);
         long valueCount = maxOneWayDelayMicros - minOneWayDelayMicros + 1;
         return minOneWayDelayMicros + Math.floorMod(SeedMixer.deriveSeed(delaySeed, pair), valueCount);
     }
@@ -50,6 +51,10 @@ public final class LinkModel {
     /** Returns the lower bound of {@link #getOneWayDelayMicros}. */
     public long getMinOneWayDelayMicros() {
         return minOneWayDelayMicros;
+    }
+
+    public void setMissingLinks(MissingLinks missingLinks) {
+        this.missingLinks = missingLinks;
     }
 
     /** Adds a partition. Partitions may overlap; a datagram is dropped if any of them applies when it is sent. */
@@ -77,6 +82,10 @@ public final class LinkModel {
                 uplinkBytesPerSecond > 0 ? new UplinkQueue(uplinkBytesPerSecond) : null);
     }
 
+    static long getPairKey(int firstIndex, int secondIndex) {
+        return ((long) Math.min(firstIndex, secondIndex) << Integer.SIZE) | Math.max(firstIndex, secondIndex);
+    }
+
     double getLossProbability() {
         return lossProbability;
     }
@@ -87,6 +96,6 @@ public final class LinkModel {
                 return true;
             }
         }
-        return false;
+        return missingLinks.separates(firstIndex, secondIndex);
     }
 }

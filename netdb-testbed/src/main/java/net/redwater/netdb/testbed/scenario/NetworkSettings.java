@@ -17,6 +17,8 @@ public record NetworkSettings(
         long probationMillis,
         Range linkRttMillis,
         double lossPercent,
+        double missingLinkRouterPercent,
+        double missingLinkPercent,
         long clockSkewMillis,
         long maxClockSkewMillis,
         double firewalledPercent,

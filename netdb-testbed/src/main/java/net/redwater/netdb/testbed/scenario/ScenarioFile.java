@@ -50,6 +50,7 @@ public final class ScenarioFile {
         NetworkParameters defaults = NetworkParameters.createDefault(0);
         int routerCount = section.get("routers").asInt(ReplicaGroups.MIN_REPLICA_COUNT, MAX_ROUTER_COUNT);
         TomlSection uplink = section.getSection("uplink_kbytes_per_second");
+        TomlSection missingLinks = section.getSection("missing_links");
         return new NetworkSettings(
                 routerCount,
                 section.get("floodfills").asInt(ReplicaGroups.MIN_REPLICA_COUNT, routerCount),
@@ -57,6 +58,8 @@ public final class ScenarioFile {
                 parseDuration(section, "probation", 0, defaults.probationMillis()),
                 parseRange(section, "link_rtt_ms", 0, 60_000),
                 section.getDouble("loss_percent", 0, 100, 0),
+                missingLinks.getDouble("router_percent", 0, 100, 0),
+                missingLinks.getDouble("link_percent", 0, 100, 0),
                 parseDuration(section, "clock_skew", 0, 0),
                 parseDuration(section, "max_clock_skew", SECOND_MILLIS, defaults.maxClockSkewMillis()),
                 section.getDouble("firewalled_percent", 0, 100, 0),

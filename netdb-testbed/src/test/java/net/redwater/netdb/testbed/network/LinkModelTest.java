@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,22 @@ class LinkModelTest {
                 .count();
 
         assertThat(droppedCount).isBetween(1_800L, 2_200L);
+    }
+
+    @Test
+    void missingLinksAreSymmetricAndConcentratedOnAFewRouters() {
+        idealModel.setMissingLinks(new MissingLinks(1, 5, 20));
+
+        long[] missingCounts = IntStream.range(0, 1000)
+                .mapToLong(index -> IntStream.range(0, 1000)
+                        .filter(other ->
+                                idealModel.isPartitioned(index, other, 0) && idealModel.isPartitioned(other, index, 0))
+                        .count())
+                .toArray();
+
+        assertThat(Arrays.stream(missingCounts).filter(count -> count > 30))
+                .hasSizeBetween(30, 70)
+                .allMatch(count -> count > 150 && count < 250);
     }
 
     @Test
