@@ -1,9 +1,11 @@
 package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
 import net.redwater.netdb.core.membership.probe.Prober;
@@ -62,11 +64,6 @@ final class DepartureTracker {
         boolean isSilent() {
             return failureCount > 0 && !cleared;
         }
-
-        void clearSuspicion(long nowMillis) {
-            cleared = true;
-            probeMillis = nowMillis;
-        }
     }
 
     private final MembershipContext context;
@@ -75,6 +72,9 @@ final class DepartureTracker {
 
     /** Holds members of the roster only, which bounds it. */
     private final Map<Long, Suspect> suspects = new LinkedHashMap<>();
+
+    /** The members whose latest reply was indirect. Their silence is no news, so it is not gossiped. */
+    private final Set<Long> unlinkedPositions = new HashSet<>();
 
     DepartureTracker(MembershipContext context, LocalRoster local, Prober prober) {
         this.context = context;
@@ -90,8 +90,8 @@ final class DepartureTracker {
             addSuspect(
                     peer.getPosition(),
                     getRemovalSlotMillis(context.clockOffsets().getUncertaintyMillis()));
-        } else if (ProbeReply.isServing(reply) && suspect != null) {
-            recordProbe(suspect, reply);
+        } else if (ProbeReply.isServing(reply)) {
+            handleDirectReply(peer.getPosition());
         }
     }
 
@@ -101,7 +101,7 @@ final class DepartureTracker {
             addSuspect(report.position(), Math.min(report.removalMillis(), getRemovalSlotMillis(Long.MAX_VALUE)));
         } else {
             suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
-            suspect.corroborated = true;
+            suspect.corroborated = !isUnlinked(report.position());
         }
     }
 
@@ -109,6 +109,7 @@ final class DepartureTracker {
     void handleRosterChange() {
         Roster roster = local.getRoster();
         suspects.values().removeIf(suspect -> !suspect.member.equals(roster.findMember(suspect.member.getPosition())));
+        unlinkedPositions.removeIf(position -> roster.findMember(position) == null);
     }
 
     /** Sends the probes that are due. The frequent final probes are sent only if {@code removalAllowed}. */
@@ -130,28 +131,40 @@ final class DepartureTracker {
         prober.probeEach(dueSuspects, suspect -> suspect.member.getContact(), this::recordProbe);
     }
 
-    /** Returns the silent members for which an indirect probe is due, and notes that it is being sent. */
-    List<Member> takeIndirectProbeTargets(boolean removalAllowed) {
+    /** Returns the positions of the silent members for which an indirect probe is due, and notes that it is being sent. */
+    List<Long> takeIndirectProbeTargets(boolean removalAllowed, int maxCount) {
         long nowMillis = context.getMonotonicMillis();
-        List<Member> targets = new ArrayList<>();
+        List<Long> targets = new ArrayList<>();
         for (Suspect suspect : suspects.values()) {
             if (suspect.isSilent()
                     && nowMillis >= suspect.nextIndirectProbeMillis
                     && (!suspect.corroborated || (removalAllowed && isRemovalNear(suspect)))
-                    && targets.size() < IndirectProber.MAX_MEMBER_COUNT) {
+                    && targets.size() < maxCount) {
                 suspect.nextIndirectProbeMillis = nowMillis + INDIRECT_PROBE_INTERVAL_MILLIS;
-                targets.add(suspect.member);
+                targets.add(suspect.member.getPosition());
             }
         }
         return targets;
     }
 
-    /** Takes the news that other floodfills reach {@code member} like a reply of its own. */
-    void handleIndirectReply(Member member) {
-        Suspect suspect = suspects.get(member.getPosition());
-        if (suspect != null) {
-            suspect.clearSuspicion(context.getMonotonicMillis());
+    /** Takes the news that other floodfills reach a member like a reply of its own. */
+    void handleIndirectReply(long position) {
+        if (isSuspected(position)) {
+            unlinkedPositions.add(position);
+            clearSuspicion(position);
         }
+    }
+
+    void repeatIndirectProbe(long position) {
+        Suspect suspect = suspects.get(position);
+        if (suspect != null) {
+            suspect.corroborated = false;
+            suspect.nextIndirectProbeMillis = Long.MIN_VALUE;
+        }
+    }
+
+    boolean isUnlinked(long position) {
+        return unlinkedPositions.contains(position);
     }
 
     boolean isSuspected(long position) {
@@ -219,10 +232,23 @@ final class DepartureTracker {
         }
     }
 
+    private void handleDirectReply(long position) {
+        unlinkedPositions.remove(position);
+        clearSuspicion(position);
+    }
+
+    private void clearSuspicion(long position) {
+        Suspect suspect = suspects.get(position);
+        if (suspect != null) {
+            suspect.cleared = true;
+            suspect.probeMillis = context.getMonotonicMillis();
+        }
+    }
+
     private void recordProbe(Suspect suspect, @Nullable ProbeReply reply) {
         long nowMillis = context.getMonotonicMillis();
         if (ProbeReply.isServing(reply)) {
-            suspect.clearSuspicion(nowMillis);
+            handleDirectReply(suspect.member.getPosition());
             return;
         }
         if (suspect.failureCount++ == 0) {

@@ -4,8 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
@@ -26,7 +24,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  */
 public final class IndirectProber {
     /** The reply has one bit per member. */
-    static final int MAX_MEMBER_COUNT = Integer.SIZE;
+    private static final int MAX_MEMBER_COUNT = Integer.SIZE;
 
     private static final int PEER_COUNT = 5;
 
@@ -39,24 +37,21 @@ public final class IndirectProber {
     private final MembershipContext context;
     private final LocalRoster local;
     private final Prober prober;
-    private final LongPredicate suspicionTest;
+    private final DepartureTracker departures;
     private int probeBudget;
 
-    /** {@code suspicionTest} accepts the positions of the members that this floodfill is already probing as suspects. */
-    IndirectProber(MembershipContext context, LocalRoster local, Prober prober, LongPredicate suspicionTest) {
+    IndirectProber(MembershipContext context, LocalRoster local, Prober prober, DepartureTracker departures) {
         this.context = context;
         this.local = local;
         this.prober = prober;
-        this.suspicionTest = suspicionTest;
+        this.departures = departures;
     }
 
-    void refillBudget() {
+    /** Renews the budget, and sends the indirect probes that are due. */
+    void handleTick(boolean removalAllowed) {
         probeBudget = MAX_PROBES_PER_TICK;
-    }
-
-    /** Passes each of {@code members} that at least half of the replying peers reach to {@code reachableCallback}. */
-    void probeMembers(List<Member> members, Consumer<Member> reachableCallback) {
-        if (members.isEmpty()) {
+        List<Long> positions = departures.takeIndirectProbeTargets(removalAllowed, MAX_MEMBER_COUNT);
+        if (positions.isEmpty()) {
             return;
         }
         List<Contact> peers = local.getTable()
@@ -64,21 +59,19 @@ public final class IndirectProber {
                         context.environment().random(),
                         PEER_COUNT,
                         peer -> peer.getPosition() != context.getOwnPosition()
-                                && !suspicionTest.test(peer.getPosition()));
+                                && !departures.isSuspected(peer.getPosition()));
         if (peers.size() < MIN_CONFIRMATION_COUNT) {
             return;
         }
-        ByteWriter payload = MembershipMessage.PROBE_INDIRECTLY.createWriter().writeU8(members.size());
-        members.forEach(member -> payload.writeLong(member.getPosition()));
+        ByteWriter payload = MembershipMessage.PROBE_INDIRECTLY.createWriter().writeU8(positions.size());
+        positions.forEach(payload::writeLong);
         context.sendToAll(peers, payload.toByteArray(), peers.size(), Request.MAX_TIMEOUT_MILLIS, response -> {
             List<Integer> masks = response.replies().stream()
                     .filter(reply -> reply.payload().length == Integer.BYTES)
                     .map(reply -> new ByteReader(reply.payload()).readInt())
                     .toList();
-            for (int index = 0; index < members.size(); index++) {
-                if (isConfirmed(masks, 1 << index)) {
-                    reachableCallback.accept(members.get(index));
-                }
+            for (int index = 0; index < positions.size(); index++) {
+                handleVerdicts(positions.get(index), masks, 1 << index);
             }
         });
     }
@@ -89,7 +82,7 @@ public final class IndirectProber {
         reader.requireEnd();
         List<Contact> targets = Arrays.stream(positions)
                 .distinct()
-                .filter(suspicionTest.negate())
+                .filter(position -> !departures.isSuspected(position))
                 .mapToObj(local.getRoster()::findMember)
                 .filter(Objects::nonNull)
                 .map(Member::getContact)
@@ -103,10 +96,18 @@ public final class IndirectProber {
         }
     }
 
-    private static boolean isConfirmed(List<Integer> masks, int memberBit) {
+    /** It takes half of the replies to establish that a link is missing, but fewer to confirm it again. */
+    private void handleVerdicts(long position, List<Integer> masks, int memberBit) {
         long confirmationCount =
                 masks.stream().filter(mask -> (mask & memberBit) != 0).count();
-        return confirmationCount >= MIN_CONFIRMATION_COUNT && 2 * confirmationCount >= masks.size();
+        if (confirmationCount < MIN_CONFIRMATION_COUNT) {
+            return;
+        }
+        if (2 * confirmationCount >= masks.size() || departures.isUnlinked(position)) {
+            departures.handleIndirectReply(position);
+        } else {
+            departures.repeatIndirectProbe(position);
+        }
     }
 
     private static byte[] encodeMask(long[] positions, Map<Long, ProbeReply> replies) {

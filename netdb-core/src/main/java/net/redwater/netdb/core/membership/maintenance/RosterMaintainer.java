@@ -66,7 +66,7 @@ public final class RosterMaintainer {
         this.changeListener = changeListener;
         heartbeat = new Heartbeat(context, local, prober, connectivity);
         departures = new DepartureTracker(context, local, prober);
-        indirectProber = new IndirectProber(context, local, prober, departures::isSuspected);
+        indirectProber = new IndirectProber(context, local, prober, departures);
         guard = new RemovalGuard(context, prober);
         formerMembers = new FormerMembers(context, store);
         candidates = new CandidateRegistry(context, store, prober);
@@ -155,16 +155,18 @@ public final class RosterMaintainer {
         timer = context.schedule(Heartbeat.INTERVAL_MILLIS, this::handleTick);
         heartbeat.sendProbe(this::handleHeartbeat);
         List<Gossip.DepartureReport> reports = departures.getReports();
-        gossip.setGossip(new Gossip(candidates.getRecentMemberIds(), reports));
+        gossip.setGossip(new Gossip(
+                candidates.getRecentMemberIds(),
+                reports.stream()
+                        .filter(report -> !departures.isUnlinked(report.position()))
+                        .toList()));
         FloodfillTable table = local.getTable();
         int silentCount = (int) reports.stream()
                 .filter(report -> table.findFloodfill(report.position()) != null)
                 .count();
         guard.updateState(table.size(), silentCount, connectivity.isIsolated());
         departures.probeSuspects(guard.isOpen());
-        indirectProber.refillBudget();
-        indirectProber.probeMembers(
-                departures.takeIndirectProbeTargets(guard.isOpen()), departures::handleIndirectReply);
+        indirectProber.handleTick(guard.isOpen());
         long currentSlotMillis = SlotSchedule.roundDownToSlot(context.getSlotClockMillis());
         // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
         if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - SlotSchedule.SLOT_MILLIS) {
