@@ -8,7 +8,11 @@ import net.redwater.netdb.core.runtime.Clock;
  * seconds in which a pool replaces its tunnels, and adds little to a lasting overload.
  */
 final class FastHedgeBudget {
-    private static final double BURST_HEDGE_COUNT = 64;
+    private static final double BURST_HEDGE_COUNT = 96;
+
+    /** In an outage every repeat is lost, so part of the budget is reserved for the tunnels that are built afterwards. */
+    private static final double BURST_REPEAT_COUNT = 64;
+
     private static final double HEDGES_PER_MILLI = 1.0 / 5000;
 
     private final Clock clock;
@@ -19,8 +23,10 @@ final class FastHedgeBudget {
         recentHedges = new LeakyBucket(HEDGES_PER_MILLI, clock.getMonotonicMillis());
     }
 
-    boolean allowsHedge() {
-        return recentHedges.getLevel(clock.getMonotonicMillis()) + 1 <= BURST_HEDGE_COUNT;
+    /** {@code repeat} is whether the operation has used the tunnel before. */
+    boolean allowsHedge(boolean repeat) {
+        return recentHedges.getLevel(clock.getMonotonicMillis()) + 1
+                <= (repeat ? BURST_REPEAT_COUNT : BURST_HEDGE_COUNT);
     }
 
     void recordHedge() {

@@ -53,6 +53,8 @@ final class FastHedging {
     }
 
     private boolean isAllowed() {
-        return context.fastHedgeBudget().allowsHedge() && !overloadCheck.getAsBoolean();
+        return context.fastHedgeBudget()
+                        .allowsHedge(attempts.findUnusedTunnels().isEmpty())
+                && !overloadCheck.getAsBoolean();
     }
 }

@@ -55,10 +55,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
                         target.getKey(),
                         environment.clock().getWallTimeMillis());
         tally = new ReadTally(context, target.getKey(), states);
-        replicaAttempts = new ReplicaAttempts(routingKey, states, tally);
+        startMillis = context.getMonotonicMillis();
+        replicaAttempts =
+                new ReplicaAttempts(routingKey, states, tally, startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
         proxyAttempts = new ProxyAttempts(context, target.getKey(), routingKey, states, tally);
         scheduler = new AttemptScheduler(context, this);
-        startMillis = context.getMonotonicMillis();
     }
 
     void start() {

@@ -28,8 +28,10 @@ final class ReplicaAttempts {
     private final RoutingKey routingKey;
     private final ReplicaStates states;
     private final ReadTally tally;
+    private final long deadlineMillis;
 
-    ReplicaAttempts(RoutingKey routingKey, ReplicaStates states, ReadTally tally) {
+    ReplicaAttempts(RoutingKey routingKey, ReplicaStates states, ReadTally tally, long deadlineMillis) {
+        this.deadlineMillis = deadlineMillis;
         this.routingKey = routingKey;
         this.states = states;
         this.tally = tally;
@@ -159,11 +161,16 @@ final class ReplicaAttempts {
         byte[] payload = new LookupQuery(routingKey, tally.getNewestStamp()).encode();
         List<Request.Target> queries = new ArrayList<>(targets.size());
         targets.forEach(member -> queries.add(new Request.Target(member, payload, spares.contains(member))));
-        long timeoutMillis = Math.min(
-                Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 2),
-                Request.MAX_TIMEOUT_MILLIS);
         return queries.isEmpty()
                 ? null
-                : new Request(queries, rules, attachmentLimit, null, false, (int) timeoutMillis);
+                : new Request(queries, rules, attachmentLimit, null, false, getFanOutTimeoutMillis(attempt));
+    }
+
+    /** A last relay awaits silent replicas for less time if its response would otherwise miss the lookup's deadline. */
+    private int getFanOutTimeoutMillis(Attempt attempt) {
+        long slowRoundTripMillis = attempt.tunnel().getRoundTripMillis() * 3 / 2;
+        long availableMillis = deadlineMillis - attempt.startMillis() - slowRoundTripMillis;
+        long timeoutMillis = Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, Math.min(slowRoundTripMillis, availableMillis));
+        return (int) Math.min(timeoutMillis, Request.MAX_TIMEOUT_MILLIS);
     }
 }

@@ -57,6 +57,14 @@ class FastHedgingTest {
     }
 
     @Test
+    void lateAttemptStopsAwaitingSilentReplicasBeforeTheTimeout() {
+        fixture.getClosest().stream().skip(4).forEach(replica -> replica.host.crashProcess());
+        fixture.network.getScheduler().schedule(7_100, () -> deliveryFilter = tunnel -> true);
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
     void silentReplicasCauseNoFastHedge() {
         deliveryFilter = tunnel -> true;
         Tunnel withheldTunnel = pool.addWithheldTunnel();
@@ -88,6 +96,13 @@ class FastHedgingTest {
         awaitLookup();
 
         assertThat(requestTunnels).hasSizeBetween(SEQUENTIAL_ATTEMPT_COUNT, SEQUENTIAL_ATTEMPT_COUNT + 2);
+    }
+
+    @Test
+    void newTunnelIsUsedAtOnceAfterRepeatsHaveExhaustedTheirBudget() {
+        lastingLossExhaustsTheBudget();
+
+        tunnelBuiltJustBeforeTheTimeoutIsUsedBeforeItsProbeReturns();
     }
 
     private OperationResult awaitLookup() {
