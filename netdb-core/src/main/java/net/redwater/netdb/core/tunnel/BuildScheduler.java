@@ -74,26 +74,29 @@ final class BuildScheduler {
             return;
         }
         List<TunnelPath> paths = new ArrayList<>(workingPaths);
-        Set<Contact> suspectRelays = new HashSet<>();
+        List<Contact> unprovenRelays = new ArrayList<>();
+        boolean afterLateBuilds = false;
         for (TunnelBuild build : builds) {
             if (!build.getPath().fallback() || context.fallback().hasSilentRelay(build.getPath())) {
                 continue;
             }
+            unprovenRelays.addAll(build.getPath().relays());
             // The survey may predate a second outage, so a pool without tunnels does not await its earlier rounds.
             if (build.isLate() || (workingPaths.isEmpty() && context.fallback().hasFoundOutage())) {
-                suspectRelays.addAll(build.getPath().relays());
+                afterLateBuilds = true;
             } else {
                 paths.add(build.getPath());
             }
         }
-        workingPaths.forEach(path -> path.relays().forEach(suspectRelays::remove));
-        int targetCount = Math.max(context.fallback().getPathCount(!suspectRelays.isEmpty()), workingPaths.size() + 1);
+        workingPaths.forEach(path -> unprovenRelays.removeAll(path.relays()));
+        int targetCount = Math.max(context.fallback().getPathCount(afterLateBuilds), workingPaths.size() + 1);
         for (int count = paths.size(); count < targetCount; count++) {
-            TunnelPath path = context.fallback().selectPath(paths, suspectRelays);
+            TunnelPath path = context.fallback().selectPath(paths, unprovenRelays);
             if (path == null) {
                 return;
             }
             lastFallbackMillis = context.getNowMillis();
+            unprovenRelays.addAll(path.relays());
             startBuildOnPath(path, paths, false);
         }
     }

@@ -34,6 +34,7 @@ final class FirstHop {
     private int confirmedFailureCount;
     private long lastAttemptMillis = NEVER;
     private long lastAcknowledgmentMillis = NEVER;
+    private long unacknowledgedSinceMillis = Long.MAX_VALUE;
     private long lastBuildMillis = NEVER;
     private long lastFailureMillis = NEVER;
     private long downSinceMillis = NEVER;
@@ -112,12 +113,22 @@ final class FirstHop {
         return lastAcknowledgmentMillis > timeMillis;
     }
 
+    /** Returns whether a build request was sent by {@code timeMillis}, and none was acknowledged since. */
+    boolean isSilentSince(long timeMillis) {
+        return unacknowledgedSinceMillis <= timeMillis;
+    }
+
     void recordAcknowledgment(long nowMillis) {
         lastAcknowledgmentMillis = nowMillis;
+        unacknowledgedSinceMillis = Long.MAX_VALUE;
     }
 
     void recordAttempt(long nowMillis) {
         lastAttemptMillis = nowMillis;
+    }
+
+    void recordBuildRequest(long nowMillis) {
+        unacknowledgedSinceMillis = Math.min(unacknowledgedSinceMillis, nowMillis);
     }
 
     /** A completed build, even a late one, shows that the hop forwards builds. Only a probe shows that it forwards cells. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +66,9 @@ final class FloodfillFallback {
         return (failing && lastRelayCount < MIN_LAST_RELAY_COUNT) || selector.shareFloodfillFirstHop(workingPaths);
     }
 
-    /** Returns a path that avoids {@code suspectRelays} and the ends of {@code paths} if it can, or null if there is none yet. */
+    /** Returns a path that avoids {@code unprovenRelays} and the ends of {@code paths} if it can, or null if there is none yet. */
     @Nullable
-    TunnelPath selectPath(List<TunnelPath> paths, Set<Contact> suspectRelays) {
+    TunnelPath selectPath(List<TunnelPath> paths, List<Contact> unprovenRelays) {
         long nowMillis = clock.getMonotonicMillis();
         if (nowMillis - lastRequestMillis > IDLE_TIMEOUT_MILLIS) {
             firstRequestMillis = nowMillis;
@@ -89,7 +88,7 @@ final class FloodfillFallback {
                 paths.stream().map(TunnelPath::getLastRelay).toList();
         return selectHops(responders).stream()
                 .min(Comparator.comparingInt(hop -> Collections.frequency(usedHops, hop.getContact())))
-                .map(hop -> selector.selectFallbackPath(hop, responders, lastRelays, suspectRelays, usedLastRelays))
+                .map(hop -> selector.selectFallbackPath(hop, responders, lastRelays, unprovenRelays, usedLastRelays))
                 .orElse(null);
     }
 
@@ -108,7 +107,7 @@ final class FloodfillFallback {
 
     private List<FirstHop> selectHops(List<Contact> responders) {
         List<FirstHop> plainHops = firstHops.getReachableHops().stream()
-                .filter(hop -> selector.isPlainRelay(hop.getContact()))
+                .filter(hop -> selector.isPlainRelay(hop.getContact()) && !isCutOff(hop))
                 .toList();
         List<FirstHop> workingHops =
                 plainHops.stream().filter(hop -> !hop.isDown()).toList();
@@ -131,6 +130,11 @@ final class FloodfillFallback {
             floodfillHops.add(hop);
         }
         return floodfillHops;
+    }
+
+    /** An earlier acknowledgment of {@code hop} may predate the outage. */
+    private boolean isCutOff(FirstHop hop) {
+        return survey.hasFoundOutage() && hop.isSilentSince(lastRequestMillis - ACKNOWLEDGMENT_DELAY_MILLIS);
     }
 
     /** Late builds are evidence against {@code hop} only if the survey has shown that the later relays are reachable. */

@@ -45,7 +45,7 @@ final class FloodfillSurvey {
     /** A few floodfills are always down or slow, so a survey takes this many unexpected results in two rounds. */
     private static final int MIN_CHANGE_COUNT = 2;
 
-    /** After this many rounds without a survey, one unexpected result is enough. */
+    /** One unexpected result is enough, except for this many rounds after a survey that repeated the previous verdict. */
     private static final int QUIET_ROUND_COUNT = 60;
 
     /** Overloaded floodfills are silent too, so surveys have a budget. A partition takes two. */
@@ -70,7 +70,8 @@ final class FloodfillSurvey {
     private final Deque<Contact> pingQueue = new ArrayDeque<>();
 
     private long roundCount;
-    private long lastSurveyRound = -QUIET_ROUND_COUNT;
+    private long quietUntilRound;
+    private boolean outageAtLastSurvey;
     private long previousChangeCount;
     private boolean pingScheduled;
     private boolean surveying;
@@ -172,8 +173,7 @@ final class FloodfillSurvey {
         if (isTableSmall()) {
             recordResults(targets, silentTargets);
         }
-        boolean significant = changeCount + previousChangeCount >= MIN_CHANGE_COUNT
-                || roundCount - lastSurveyRound >= QUIET_ROUND_COUNT;
+        boolean significant = changeCount + previousChangeCount >= MIN_CHANGE_COUNT || roundCount >= quietUntilRound;
         if ((changeCount > 0 && significant) || (hasFoundOutage() && !wasOutage)) {
             startSurvey();
         }
@@ -185,7 +185,6 @@ final class FloodfillSurvey {
             return;
         }
         surveying = true;
-        lastSurveyRound = roundCount;
         List<Contact> targets = selectFloodfills();
         sendPings(targets, silentTargets -> {
             surveying = false;
@@ -193,6 +192,8 @@ final class FloodfillSurvey {
             silent.clear();
             pingQueue.clear();
             recordResults(targets, silentTargets);
+            quietUntilRound = roundCount + (hasFoundOutage() == outageAtLastSurvey ? QUIET_ROUND_COUNT : 0);
+            outageAtLastSurvey = hasFoundOutage();
             if (hasFoundOutage()) {
                 outageListener.run();
             }

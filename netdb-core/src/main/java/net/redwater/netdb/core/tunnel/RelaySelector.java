@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -75,23 +76,25 @@ final class RelaySelector {
         return new TunnelPath(firstHop, List.copyOf(path), sampleSize, false);
     }
 
-    /** Returns a path through the given floodfills, or null. It avoids {@code suspectRelays}, then {@code usedLastRelays}. */
+    /**
+     * Returns a path through the given floodfills, or null. It avoids {@code usedLastRelays} as its last relay, and then takes
+     * the relays that occur least in {@code unprovenRelays}, so that one unreachable floodfill breaks few builds.
+     */
     @Nullable
     TunnelPath selectFallbackPath(
             FirstHop firstHop,
             List<Contact> middleRelays,
             List<Contact> lastRelays,
-            Set<Contact> suspectRelays,
+            List<Contact> unprovenRelays,
             List<Contact> usedLastRelays) {
         Contact first = firstHop.getContact();
         List<Contact> candidates = filterRelays(lastRelays, relay -> isCompatible(relay, List.of(first)));
-        candidates = avoidRelays(candidates, suspectRelays);
-        Contact last = drawRelay(avoidRelays(candidates, usedLastRelays));
+        Contact last = drawRarestRelay(avoidRelays(candidates, usedLastRelays), unprovenRelays);
         if (last == null) {
             return null;
         }
         candidates = filterRelays(middleRelays, relay -> isCompatible(relay, List.of(first, last)));
-        Contact middle = drawRelay(avoidRelays(candidates, suspectRelays));
+        Contact middle = drawRarestRelay(candidates, unprovenRelays);
         return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
     }
 
@@ -125,6 +128,14 @@ final class RelaySelector {
     @Nullable
     Contact drawRelay(List<Contact> candidates) {
         return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+    }
+
+    private @Nullable Contact drawRarestRelay(List<Contact> candidates, List<Contact> occurrences) {
+        int minCount = candidates.stream()
+                .mapToInt(relay -> Collections.frequency(occurrences, relay))
+                .min()
+                .orElse(0);
+        return drawRelay(filterRelays(candidates, relay -> Collections.frequency(occurrences, relay) == minCount));
     }
 
     private static List<Contact> avoidRelays(List<Contact> relays, Collection<Contact> avoidedRelays) {

@@ -49,6 +49,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
     void start() {
         context.statistics().recordBuildStart();
         timer.setDeadline(startMillis + context.statistics().getRaceDelayMillis());
+        path.firstHop().recordBuildRequest(startMillis);
         handshake.start();
     }
 

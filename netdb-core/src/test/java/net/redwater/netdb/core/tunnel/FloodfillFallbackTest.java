@@ -181,6 +181,44 @@ class FloodfillFallbackTest {
     }
 
     @Test
+    void roundOfFallbackBuildsUsesEachFloodfillOnceAsALaterRelay() {
+        fixture.setFloodfills(floodfills.subList(0, 8));
+        plainRelays.forEach(relay -> relay.host.crashProcess());
+
+        for (int poolIndex = 0; poolIndex < 5; poolIndex++) {
+            TunnelPool newPool = fixture.origin.manager.createPool(PoolKind.CLIENT);
+            fixture.scheduler.runUntil(() -> newPool.getAllTunnels().size() == 3, 10_000);
+
+            assertThat(newPool.getAllTunnels())
+                    .flatMap(tunnel -> tunnel.getRelayKeys().subList(1, 3))
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void fallbackSkipsFirstHopsThatAcknowledgedOnlyBeforeTheyWereCutOff() {
+        floodfills.stream().skip(15).forEach(floodfill -> floodfill.host.crashProcess());
+        fixture.scheduler.runUntil(() -> fixture.connectivityCheckCount > 0, 10_000);
+        TunnelPool newPool = fixture.origin.manager.createPool(PoolKind.CLIENT);
+        fixture.scheduler.runUntil(() -> newPool.getTunnels().size() == 4, 1_000);
+        plainRelays.forEach(relay -> relay.host.crashProcess());
+
+        assertThat(fixture.measureRecoveryMillis(newPool)).isLessThanOrEqualTo(3_000);
+    }
+
+    @Test
+    void oneMoreSilentFloodfillCausesASurveyAfterAnOutageWasFound() {
+        floodfills.stream().skip(15).forEach(floodfill -> floodfill.host.crashProcess());
+        fixture.scheduler.advanceTime(10_000);
+        assertThat(fixture.connectivityCheckCount).isEqualTo(1);
+
+        floodfills.get(0).host.crashProcess();
+        fixture.scheduler.advanceTime(30_000);
+
+        assertThat(fixture.connectivityCheckCount).isEqualTo(2);
+    }
+
+    @Test
     void crashedFloodfillCausesOneSurvey() {
         floodfills.get(0).host.crashProcess();
 
