@@ -51,11 +51,10 @@ final class AttestationCollector {
             List<Contact> missing = rankedMembers.stream()
                     .filter(member -> !attestations.containsKey(member))
                     .toList();
-            if (!Quorum.areMet(
-                            quorums,
-                            response.replies().stream()
-                                    .map(Response.Reply::floodfill)
-                                    .toList()::contains)
+            List<Contact> responders =
+                    response.replies().stream().map(Response.Reply::floodfill).toList();
+            if (response.timedOut()
+                    || !Quorum.areMet(quorums, responders::contains)
                     || response.replies().size() == rankedMembers.size()
                     || Quorum.areMet(quorums, getFirmSigners()::contains)) {
                 deliverAttestations();

@@ -33,15 +33,12 @@ final class KeyBatcher {
     private final ProxyContext context;
     private final ProxiedKey key;
     private final ClosestGroupHealth closestGroup = new ClosestGroupHealth();
-
-    /** A sudden crowd reaches all proxies at once. Unless they start in turn, their batches collide in every window. */
-    private final long firstBatchAtMillis;
-
     private List<PendingQuery> openBatch = new ArrayList<>();
     private long deadlineMillis;
     private Cancellable timer = Cancellable.NONE;
     private long timerAtMillis;
     private boolean attested;
+    private long firstBatchAtMillis = Long.MIN_VALUE;
 
     /** The smoothed time from sending a batch to having its attestations. */
     private double collectionMillis = INITIAL_COLLECTION_MILLIS;
@@ -49,10 +46,6 @@ final class KeyBatcher {
     KeyBatcher(ProxyContext context, RoutingKey routingKey) {
         this.context = context;
         key = new ProxiedKey(routingKey);
-        firstBatchAtMillis = context.getMonotonicMillis()
-                + (long) BatchWindow.MAX_MILLIS
-                        * (context.findOwnRank(routingKey) - IMMEDIATE_RANK_COUNT)
-                        / (Referral.MAX_PROXY_COUNT - IMMEDIATE_RANK_COUNT);
     }
 
     void addQuery(IncomingRequest request, ProxyQuery query) {
@@ -97,12 +90,29 @@ final class KeyBatcher {
         if (nowMillis < dueAtMillis) {
             scheduleBatch(dueAtMillis - nowMillis);
         } else if (context.budget().acquireBatch(openBatch.size())) {
-            sendBatch(groups, quorums, rankedMembers);
+            if (firstBatchAtMillis == Long.MIN_VALUE) {
+                firstBatchAtMillis = nowMillis + computeStartDelayMillis();
+            }
+            if (nowMillis < Math.min(deadlineMillis, firstBatchAtMillis)) {
+                sendBatchIfDue();
+            } else {
+                sendBatch(groups, quorums, rankedMembers);
+            }
         } else if (nowMillis < deadlineMillis) {
             scheduleBatch(ProxyBudget.SMALL_BATCH_INTERVAL_MILLIS);
         } else {
             refuseOpenBatch();
         }
+    }
+
+    /**
+     * A sudden crowd reaches all proxies at once. Unless they start in turn, their batches collide in every window. Finding
+     * the rank sorts the table, so it waits until the budget allows a batch.
+     */
+    private long computeStartDelayMillis() {
+        return (long) BatchWindow.MAX_MILLIS
+                * Math.max(0, context.findOwnRank(key.routingKey) - IMMEDIATE_RANK_COUNT)
+                / (Referral.MAX_PROXY_COUNT - IMMEDIATE_RANK_COUNT);
     }
 
     private void scheduleBatch(long delayMillis) {
@@ -154,7 +164,7 @@ final class KeyBatcher {
 
     /** Blaming an overloaded closest group would add probes to its load, and make each client fetch two answers. */
     private void recordSigners(ReplicaGroups groups, Set<Contact> signers) {
-        closestGroup.recordResult(groups, key.schedule.findResponsiveReplicas(signers));
+        closestGroup.recordResult(groups, key.schedule.findResponsiveReplicas(groups, signers));
     }
 
     private void answerBatch(

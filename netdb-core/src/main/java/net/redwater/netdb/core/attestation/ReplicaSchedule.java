@@ -26,7 +26,7 @@ final class ReplicaSchedule {
         /** Whether its last round ended without its attestation, if only because it is the most distant. */
         boolean missed;
 
-        /** Whether it has sent BUSY since its last attestation. */
+        /** Whether it has refused its last query. */
         boolean refused;
 
         long askedAtMillis = Long.MIN_VALUE;
@@ -121,6 +121,7 @@ final class ReplicaSchedule {
         Entry entry = getEntry(replica);
         if (askedAtMillis > entry.askedAtMillis) {
             entry.askedAtMillis = askedAtMillis;
+            entry.refused = false;
             entry.unreportedLookupCount %= 1;
         }
     }
@@ -128,7 +129,6 @@ final class ReplicaSchedule {
     void recordAttestation(Contact replica, long askedAtMillis, int intervalMillis) {
         Entry entry = getEntry(replica);
         entry.missed = false;
-        entry.refused = false;
         entry.ownIntervalMillis = intervalMillis;
         defaultIntervalMillis = intervalMillis;
         recordQuery(replica, askedAtMillis);
@@ -142,10 +142,11 @@ final class ReplicaSchedule {
         getEntry(replica).refused = true;
     }
 
-    /** Returns {@code signers}, and the replicas that refuse if the signers' intervals show the overload to be real. */
-    Set<Contact> findResponsiveReplicas(Set<Contact> signers) {
+    /** Returns {@code signers}, and the replicas that refuse if the seniors' intervals show the overload to be real. */
+    Set<Contact> findResponsiveReplicas(ReplicaGroups groups, Set<Contact> signers) {
         Set<Contact> responsive = new HashSet<>(signers);
-        if (getWindowMillis(signers) == BatchWindow.MAX_MILLIS) {
+        if (ReplicaGroups.getReadQuorum(groups.senior())
+                .isMet(senior -> getEntry(senior).ownIntervalMillis == BatchWindow.MAX_MILLIS)) {
             entries.keySet().stream()
                     .filter(replica -> getEntry(replica).refused)
                     .forEach(responsive::add);

@@ -1,35 +1,25 @@
 package net.redwater.netdb.core.client;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.client.ProxyRequestFactory.ProxyRequest;
-import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
-import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
-import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
-/** The attempts of one lookup that go to proxies instead of replicas: when to make one, and what its response proves. */
+/** The attempts of one lookup that go to proxies instead of replicas, and when to make them. */
 final class ProxyAttempts {
     /** When this many proxies lack a quorum, the replicas are probably overloaded. */
     private static final int MIN_FAILED_BATCH_COUNT = 2;
-
-    /** This many proxies that lack the closest group count as one last relay that reports it silent (R6). */
-    private static final int SENIOR_ONLY_ANSWER_COUNT = 2;
 
     /** A primary and both spares. Senior proxies are drawn at random, so that many are rarely all hostile. */
     private static final int MIN_OVERLOADED_PROXY_COUNT = 3;
@@ -44,21 +34,17 @@ final class ProxyAttempts {
     private final ClientContext context;
     private final RecordKey key;
     private final ReplicaStates states;
-    private final ReadTally tally;
+    private final ProxyAnswers answers;
     private final ProxySelector selector;
     private final ProxyRequestFactory requestFactory;
     private final ProxyFallback fallback;
     private final Map<Integer, ProxyRequest> requestsByAttemptIndex = new HashMap<>();
-    private final Set<Contact> seniorOnlyProxies = new HashSet<>();
-    private int statedWindowMillis;
     private long lastResponseMillis;
-    private int failedBatchCount;
     private boolean enabled;
 
     /** Whether no floodfill was left to ask, as in a small network. */
     private boolean exhausted;
 
-    private boolean invalidAnswerReceived;
     private boolean overloaded;
     private @Nullable Attempt pendingAttempt;
 
@@ -66,7 +52,7 @@ final class ProxyAttempts {
         this.context = context;
         this.key = key;
         this.states = states;
-        this.tally = tally;
+        answers = new ProxyAnswers(context, key, states, tally);
         selector = new ProxySelector(context, routingKey);
         requestFactory = new ProxyRequestFactory(context, key, routingKey, selector, tally);
         fallback = new ProxyFallback(context);
@@ -86,14 +72,14 @@ final class ProxyAttempts {
             return addRequest(attempt, requestFactory.createFallbackRequest(attempt, replicas));
         }
         boolean due = enabled && (isHot() || requestsByAttemptIndex.isEmpty());
-        int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - seniorOnlyProxies.size());
-        ProxyRequest sent = due
-                ? requestFactory.createRequest(attempt, groups.getMembers(), requiredCount, invalidAnswerReceived)
-                : null;
+        ProxyRequest sent = due ? requestFactory.createRequest(attempt, groups.getMembers(), answers) : null;
         if (sent == null) {
             exhausted |= due;
             pendingAttempt = null;
             return null;
+        }
+        if (requestsByAttemptIndex.isEmpty()) {
+            fallback.recordFirstProxyAttempt(attempt);
         }
         pendingAttempt = attempt;
         return addRequest(attempt, sent);
@@ -134,7 +120,7 @@ final class ProxyAttempts {
 
     /** Returns the time before which no attempt is due: while batches fail or proxies are full, queries add to the cause. */
     long getEarliestAttemptMillis() {
-        boolean backingOff = failedBatchCount >= MIN_FAILED_BATCH_COUNT
+        boolean backingOff = answers.getFailedBatchCount() >= MIN_FAILED_BATCH_COUNT
                 || (overloaded && requestsByAttemptIndex.size() > IMMEDIATE_ATTEMPT_COUNT);
         return backingOff && isHot()
                 ? Math.min(lastResponseMillis + BUSY_RETRY_AFTER_MILLIS, fallback.getDueAtMillis())
@@ -164,7 +150,7 @@ final class ProxyAttempts {
             boolean shed = groups.senior().stream().map(states::getState).anyMatch(ReplicaState::isSheddingKey);
             ReferralVote.findReferral(groups, states)
                     .filter(referral -> referral.isHot() || !shed)
-                    .ifPresent(this::saveReferral);
+                    .ifPresent(referral -> context.hotKeys().putReferral(key, referral));
         }
         // Replicas whose processors are saturated send nothing at all.
         enabled = isHot() || (response.timedOut() && !states.hasAnyReply() && requestsByAttemptIndex.isEmpty());
@@ -177,22 +163,11 @@ final class ProxyAttempts {
         }
         lastResponseMillis = context.getMonotonicMillis();
         overloaded = selector.recordResponse(response) >= MIN_OVERLOADED_PROXY_COUNT;
-        ProxyRequest sent = getSentRequest(attempt);
-        List<Contact> honestProxies = new ArrayList<>();
-        for (Response.Reply reply : response.replies()) {
-            if (reply.attachment() == null
-                    || !recordAnswer(attempt, sent, reply.floodfill(), reply.attachment(), groups)) {
-                continue;
-            }
-            honestProxies.add(reply.floodfill());
-            if (tally.getVerdict(groups, false) != ReadTally.Verdict.INCOMPLETE) {
-                saveRoute(attempt, sent, honestProxies);
-                return;
-            }
+        if (answers.recordAnswers(attempt, getSentRequest(attempt), response, groups)) {
+            return;
         }
         discardRoute(attempt);
-        failedBatchCount += honestProxies.size();
-        if (failedBatchCount > 0 && !states.hasAnyReply()) {
+        if (answers.getFailedBatchCount() > 0 && !states.hasAnyReply()) {
             // The replicas are silent to a proxy too. If this key has saturated them, only batching lets them recover.
             context.hotKeys().assumeReferral(key);
         }
@@ -211,57 +186,6 @@ final class ProxyAttempts {
         return Quorum.areMet(
                 groups.getReadQuorums(),
                 response.replies().stream().map(Response.Reply::floodfill).toList()::contains);
-    }
-
-    /** Returns whether {@code attachment} is a valid answer. */
-    private boolean recordAnswer(
-            Attempt attempt, ProxyRequest sent, Contact proxy, byte[] attachment, ReplicaGroups groups) {
-        ProxyAnswer answer;
-        try {
-            answer = ProxyAnswer.decode(attachment);
-        } catch (MalformedMessageException exception) {
-            invalidAnswerReceived = true;
-            return false;
-        }
-        Map<Contact, DirectoryReply.Answer> answers = answer.verifyAnswers(
-                context.environment().crypto(),
-                context.network().parameters().networkId(),
-                sent.query(),
-                groups.getMembers());
-        SignedRecord knownRecord = sent.route().record();
-        byte[] record = answer.record().length == 0 && knownRecord != null ? knownRecord.getBytes() : answer.record();
-        if (!tally.recordAttestedAnswers(attempt, answers, record)) {
-            // An honest proxy whose batch failed sends no attestations. Asking more proxies would add to the cause.
-            invalidAnswerReceived |= !answer.attestations().isEmpty();
-            failedBatchCount += answer.attestations().isEmpty() ? 1 : 0;
-            return false;
-        }
-        statedWindowMillis = answer.windowMillis();
-        ReferralVote.findReferral(groups, states).ifPresent(this::saveReferral);
-        if (ProxyAnswer.hasOnlySeniorQuorum(groups, answers.keySet())
-                && seniorOnlyProxies.add(proxy)
-                && seniorOnlyProxies.size() == SENIOR_ONLY_ANSWER_COUNT) {
-            groups.closest().stream()
-                    .map(states::getState)
-                    .filter(state -> state.reply == null && state.getMissCount() == 0)
-                    .forEach(state -> state.recordMiss(attempt));
-        }
-        return true;
-    }
-
-    private void saveReferral(Referral referral) {
-        context.hotKeys().putReferral(key, referral);
-    }
-
-    /** Lets the identity's next lookup of the key start where this one succeeded. */
-    private void saveRoute(Attempt attempt, ProxyRequest sent, List<Contact> proxies) {
-        int proxyCount = proxies.equals(sent.route().proxies()) ? sent.route().proxyCount() : sent.proxyCount();
-        context.hotKeys()
-                .putRoute(
-                        key,
-                        attempt.tunnel(),
-                        new HotKeys.Route(proxies, proxyCount, statedWindowMillis, tally.getNewestRecord()),
-                        seniorOnlyProxies.containsAll(proxies) ? SENIOR_ONLY_ANSWER_COUNT : 1);
     }
 
     private void discardRoute(Attempt failedAttempt) {

@@ -19,17 +19,23 @@ final class ProxyFallback {
     /** A faulty replica can hold back the second response for {@link #TIMEOUT_MILLIS}, which must fit in the lookup. */
     private static final long SECOND_DELAY_MILLIS = 5000;
 
+    /** A lookup that has waited for its own router or for relays has no reason yet to suspect the proxies. */
+    private static final long MIN_PROXY_WAIT_MILLIS = 3000;
+
     static final int TIMEOUT_MILLIS = 2500;
 
     private final ClientContext context;
     private final long startMillis;
     private final List<Contact> askedReplicas = new ArrayList<>();
-    private long dueAtMillis;
+    private long dueAtMillis = Long.MAX_VALUE;
 
     ProxyFallback(ClientContext context) {
         this.context = context;
         startMillis = context.getMonotonicMillis();
-        dueAtMillis = startMillis + FIRST_DELAY_MILLIS;
+    }
+
+    void recordFirstProxyAttempt(Attempt attempt) {
+        dueAtMillis = Math.max(startMillis + FIRST_DELAY_MILLIS, attempt.startMillis() + MIN_PROXY_WAIT_MILLIS);
     }
 
     long getDueAtMillis() {

@@ -14,7 +14,7 @@ final class ProxyRequestFactory {
     /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
     private static final int RETRY_ANSWER_COUNT = 2;
 
-    /** Further failures are more likely due to overload than to hostile proxies, so a lookup risks them until it is late. */
+    /** Further failures are more likely due to overload than to hostile proxies. Only a late lookup adds a surplus again. */
     private static final int SURPLUS_ATTEMPT_COUNT = 3;
 
     /** About the window that replicas with 128 KB/s impose. */
@@ -48,8 +48,7 @@ final class ProxyRequestFactory {
 
     /** Returns null if no floodfill is left to ask. */
     @Nullable
-    ProxyRequest createRequest(
-            Attempt attempt, List<Contact> replicas, int requiredCount, boolean invalidAnswerReceived) {
+    ProxyRequest createRequest(Attempt attempt, List<Contact> replicas, ProxyAnswers answers) {
         HotKeys hotKeys = context.hotKeys();
         Referral referral = hotKeys.getReferral(key);
         int proxyCount = (referral.isHot() ? referral : HotKeys.ASSUMED_REFERRAL).proxyCount();
@@ -63,11 +62,15 @@ final class ProxyRequestFactory {
                 && !congested
                 && (attempt.index() < SURPLUS_ATTEMPT_COUNT || selector.isLate(attempt))
                 && selector.allowsSurplus(proxyCount);
+        int requiredCount = answers.getMissingCount();
+        // After an honest answer that did not suffice, the replicas are the cause, and more proxies would add to it.
+        boolean proxiesSuspect = requiredCount == 1 && answers.getFailedBatchCount() == 0;
         duplicateDue = !duplicateDue
                 && surplus
+                && proxiesSuspect
                 && attempt.index() > 0
                 && route.proxies().isEmpty();
-        int answerCount = invalidAnswerReceived && route.proxies().isEmpty() ? RETRY_ANSWER_COUNT : requiredCount;
+        int answerCount = answers.hasInvalidAnswer() && route.proxies().isEmpty() ? RETRY_ANSWER_COUNT : requiredCount;
         ProxySelector.Selection selection =
                 selector.selectProxies(attempt, replicas, proxyCount, route.proxies(), answerCount, surplus);
         if (selection.primaries().isEmpty()) {
@@ -80,7 +83,7 @@ final class ProxyRequestFactory {
         int targetMask = (1 << targets.size()) - 1;
         Request.CompletionRule rule = new Request.CompletionRule(targetMask, Math.min(attachmentLimit, requiredCount));
         // A liar needs no batch, so it could complete the request before an honest proxy has accepted it.
-        List<Request.CompletionRule> rules = invalidAnswerReceived && selector.allowsSurplus(proxyCount)
+        List<Request.CompletionRule> rules = answers.hasInvalidAnswer() && selector.allowsSurplus(proxyCount)
                 ? List.of(rule, new Request.CompletionRule(targetMask, attachmentLimit))
                 : List.of(rule);
         return new ProxyRequest(
