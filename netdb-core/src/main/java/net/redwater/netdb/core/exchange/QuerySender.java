@@ -131,7 +131,7 @@ final class QuerySender {
     }
 
     private boolean mayRetransmit(SentQuery query) {
-        if (areRepliesQueued()) {
+        if (shouldOmitRetransmissions()) {
             return false;
         }
         // Probes need every chance, and uploads are repaired by retransmission, so only reads have a budget.
@@ -144,11 +144,14 @@ final class QuerySender {
                         || dispatcher.getRetransmissionBudget().acquireRetransmission());
     }
 
-    /** Loss rarely affects most of several targets. While this thread is busy too, the likely cause is an overload. */
-    private boolean areRepliesQueued() {
-        return endpoints.length > 2
-                && 2 * Integer.bitCount(replyMask) < endpoints.length
-                && dispatcher.getRecentLag().wasThreadBusy();
+    /**
+     * While this thread is busy, a missing reply is more likely queued than lost. The origin of a relayed read repeats it anyway.
+     * Other requests are repaired, unless most of several targets are missing.
+     */
+    private boolean shouldOmitRetransmissions() {
+        boolean relayedRead = relayFlow != null && plan.upload() == null;
+        boolean mostAreMissing = endpoints.length > 2 && 2 * Integer.bitCount(replyMask) < endpoints.length;
+        return (relayedRead || mostAreMissing) && dispatcher.getRecentLag().wasThreadBusy();
     }
 
     private void chargeQuery(SentQuery query) {
