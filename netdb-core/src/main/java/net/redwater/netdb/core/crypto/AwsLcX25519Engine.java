@@ -2,7 +2,6 @@ package net.redwater.netdb.core.crypto;
 
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** AWS-LC's X25519, which takes a third less time than any library with a public API for it (journal/cpu-per-lookup.md). */
@@ -16,9 +15,7 @@ final class AwsLcX25519Engine implements X25519Engine {
     }
 
     @Override
-    public X25519KeyPair generateKeyPair(RandomGenerator random) {
-        byte[] privateKey = new byte[CryptoSuite.KEY_BYTES];
-        random.nextBytes(privateKey);
+    public X25519KeyPair deriveKeyPair(byte[] privateKey) {
         long address = library.importX25519PrivateKey(privateKey);
         X25519KeyPair keyPair = new X25519KeyPair(privateKey, library.getX25519PublicKey(address));
         attachNativeKey(keyPair, address);

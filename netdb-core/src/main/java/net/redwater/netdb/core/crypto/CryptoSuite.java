@@ -23,7 +23,7 @@ public interface CryptoSuite {
 
     boolean verify(byte[] publicKey, byte[] message, byte[] signature);
 
-    /** Returns an ephemeral key pair. A suite may use its provider's secure generator instead of {@code random}. */
+    /** Returns an ephemeral key pair whose private key is drawn from {@code random}. */
     AgreementKeyPair generateAgreementKeyPair(RandomGenerator random);
 
     AgreementKeyPair deriveAgreementKeyPair(byte[] privateKey);

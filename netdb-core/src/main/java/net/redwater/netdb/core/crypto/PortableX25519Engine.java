@@ -1,22 +1,15 @@
 package net.redwater.netdb.core.crypto;
 
-import java.util.random.RandomGenerator;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** Bouncy Castle's X25519, for platforms without {@link AwsLc}. */
 final class PortableX25519Engine implements X25519Engine {
-    static X25519KeyPair deriveKeyPair(byte[] privateKey) {
+    @Override
+    public X25519KeyPair deriveKeyPair(byte[] privateKey) {
         byte[] publicKey = new byte[CryptoSuite.KEY_BYTES];
         X25519.generatePublicKey(privateKey, 0, publicKey, 0);
         return new X25519KeyPair(privateKey, publicKey);
-    }
-
-    @Override
-    public X25519KeyPair generateKeyPair(RandomGenerator random) {
-        byte[] privateKey = new byte[CryptoSuite.KEY_BYTES];
-        random.nextBytes(privateKey);
-        return deriveKeyPair(privateKey);
     }
 
     @Override

@@ -72,12 +72,14 @@ public final class StandardCryptoSuite implements CryptoSuite {
 
     @Override
     public AgreementKeyPair generateAgreementKeyPair(RandomGenerator random) {
-        return getX25519Engine().generateKeyPair(random);
+        byte[] privateKey = new byte[KEY_BYTES];
+        random.nextBytes(privateKey);
+        return getX25519Engine().deriveKeyPair(privateKey);
     }
 
     @Override
     public AgreementKeyPair deriveAgreementKeyPair(byte[] privateKey) {
-        return PortableX25519Engine.deriveKeyPair(privateKey);
+        return new PortableX25519Engine().deriveKeyPair(privateKey);
     }
 
     @Override

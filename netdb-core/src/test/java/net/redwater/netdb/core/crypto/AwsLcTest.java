@@ -2,7 +2,6 @@ package net.redwater.netdb.core.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -31,7 +30,7 @@ class AwsLcTest {
 
     private static void useOneKeyPair(AwsLc library) {
         X25519Engine engine = new AwsLcX25519Engine(library);
-        X25519KeyPair keyPair = engine.generateKeyPair(new SplittableRandom(1));
+        X25519KeyPair keyPair = engine.deriveKeyPair(new StandardCryptoSuite().hash());
         byte[] zeros = new byte[CryptoSuite.KEY_BYTES];
 
         assertThat(engine.agree(keyPair, zeros)).isNull();

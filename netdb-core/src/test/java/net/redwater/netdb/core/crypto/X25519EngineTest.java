@@ -35,7 +35,7 @@ class X25519EngineTest {
     @ParameterizedTest
     @MethodSource("createEngines")
     void computesTheSecretOfRfc7748(X25519Engine engine) {
-        X25519KeyPair keyPair = PortableX25519Engine.deriveKeyPair(
+        X25519KeyPair keyPair = engine.deriveKeyPair(
                 HexFormat.of().parseHex("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a"));
         byte[] peerKey = HexFormat.of().parseHex("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f");
 
@@ -46,8 +46,8 @@ class X25519EngineTest {
     @ParameterizedTest
     @MethodSource("createEngines")
     void agreesWithTheReferenceOnGeneratedAndImportedKeys(X25519Engine engine) {
-        X25519KeyPair generated = engine.generateKeyPair(random);
-        X25519KeyPair imported = reference.generateKeyPair(random);
+        X25519KeyPair generated = generateKeyPair(engine);
+        X25519KeyPair imported = generateKeyPair(reference);
 
         assertThat(engine.agree(generated, imported.getPublicKey()))
                 .isNotNull()
@@ -59,7 +59,7 @@ class X25519EngineTest {
     @ParameterizedTest
     @MethodSource("createEngines")
     void agreesWithTheReferenceOnArbitraryPeerKeys(X25519Engine engine) {
-        X25519KeyPair keyPair = engine.generateKeyPair(random);
+        X25519KeyPair keyPair = generateKeyPair(engine);
         byte[] peerKey = HexFormat.of().parseHex("ff".repeat(32));
         for (int index = 0; index < 100; index++) {
             assertThat(engine.agree(keyPair, peerKey)).isNotNull().isEqualTo(reference.agree(keyPair, peerKey));
@@ -70,12 +70,18 @@ class X25519EngineTest {
     @ParameterizedTest
     @MethodSource("createEngines")
     void rejectsLowOrderKeysAndStaysUsable(X25519Engine engine) {
-        X25519KeyPair keyPair = engine.generateKeyPair(random);
+        X25519KeyPair keyPair = generateKeyPair(engine);
         for (String peerKey : LOW_ORDER_KEYS) {
             assertThat(engine.agree(keyPair, HexFormat.of().parseHex(peerKey)))
                     .as(peerKey)
                     .isNull();
             assertThat(engine.agree(keyPair, keyPair.getPublicKey())).isNotNull();
         }
+    }
+
+    private X25519KeyPair generateKeyPair(X25519Engine engine) {
+        byte[] privateKey = new byte[CryptoSuite.KEY_BYTES];
+        random.nextBytes(privateKey);
+        return engine.deriveKeyPair(privateKey);
     }
 }
