@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  * the ciphertext, because the messages of one request share it. An instance serves any number of handshakes.
  */
 public final class NoiseN {
-    private static final boolean SKIP_SPLIT = Boolean.getBoolean("netdb.skipSplit");
     private final byte[] responderPublicKey;
     private final NoiseState initialState;
 
@@ -39,9 +38,7 @@ public final class NoiseN {
                 ? null
                 : new Result(
                         step.output(),
-                        SKIP_SPLIT
-                                ? step.state().chainingKey()
-                                : step.state().split().responderKey(),
+                        step.state().split().responderKey(),
                         step.state().handshakeHash());
     }
 }

@@ -18,8 +18,6 @@ public final class StandardCryptoSuite implements CryptoSuite {
 
     private final MessageDigest digest;
     private final Mac mac;
-    private final ShortMessageCipher shortSealCipher = new ShortMessageCipher();
-    private final ShortMessageCipher shortOpenCipher = new ShortMessageCipher();
     private @Nullable ChaChaEngine chaChaEngine;
     private @Nullable X25519Engine x25519Engine;
 
@@ -91,18 +89,11 @@ public final class StandardCryptoSuite implements CryptoSuite {
 
     @Override
     public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
-        if (plaintext.length <= ShortMessageCipher.MAX_BYTES) {
-            return java.util.Objects.requireNonNull(
-                    shortSealCipher.process(true, key, nonce, associatedData, plaintext));
-        }
         return getChaChaEngine().seal(key, nonce, associatedData, plaintext);
     }
 
     @Override
     public byte @Nullable [] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext) {
-        if (ciphertext.length <= ShortMessageCipher.MAX_BYTES) {
-            return shortOpenCipher.process(false, key, nonce, associatedData, ciphertext);
-        }
         return getChaChaEngine().open(key, nonce, associatedData, ciphertext);
     }
 
@@ -119,9 +110,6 @@ public final class StandardCryptoSuite implements CryptoSuite {
     }
 
     private X25519Engine getX25519Engine() {
-        if (x25519Engine == null && ConscryptProvider.INSTANCE != null && Boolean.getBoolean("netdb.conscrypt")) {
-            x25519Engine = new ConscryptX25519Engine(ConscryptProvider.INSTANCE);
-        }
         if (x25519Engine == null) {
             x25519Engine = AwsLc.INSTANCE == null ? new PortableX25519Engine() : new AwsLcX25519Engine(AwsLc.INSTANCE);
         }

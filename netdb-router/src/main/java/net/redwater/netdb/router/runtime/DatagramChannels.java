@@ -22,7 +22,6 @@ final class DatagramChannels {
     /** Above the protocol's limit, so that a datagram which the kernel truncated is recognized as oversized. */
     private static final int RECEIVE_SLOT_BYTES = 1280;
 
-    private static final int FIRST_BATCH_SIZE = Integer.getInteger("netdb.slots", 16);
     private static final int RECEIVE_BATCH_SIZE = 16;
     private static final int MAX_BATCHES_PER_READ = 16;
 
@@ -42,10 +41,7 @@ final class DatagramChannels {
                 address.getAddress() instanceof Inet6Address ? SocketProtocolFamily.INET6 : SocketProtocolFamily.INET;
         DatagramChannel channel = useEpoll ? createEpollChannel(family) : createNioChannel(family);
         channel.config()
-                .setAllocator(
-                        Boolean.getBoolean("netdb.adaptive")
-                                ? io.netty.buffer.ByteBufAllocator.DEFAULT
-                                : PooledByteBufAllocator.DEFAULT)
+                .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setReceiveBufferSize(SOCKET_RECEIVE_BUFFER_BYTES)
                 .setWriteBufferWaterMark(SEND_QUEUE_BYTES);
 
@@ -91,12 +87,12 @@ final class DatagramChannels {
             return new MaxMessageHandle() {
                 @Override
                 public int guess() {
-                    return (totalBytesRead() == 0 ? FIRST_BATCH_SIZE : RECEIVE_BATCH_SIZE) * RECEIVE_SLOT_BYTES;
+                    return RECEIVE_BATCH_SIZE * RECEIVE_SLOT_BYTES;
                 }
 
                 @Override
                 public boolean continueReading(UncheckedBooleanSupplier unused) {
-                    return super.continueReading(() -> lastBytesRead() == attemptedBytesRead());
+                    return super.continueReading(() -> lastBytesRead() == guess());
                 }
             };
         }

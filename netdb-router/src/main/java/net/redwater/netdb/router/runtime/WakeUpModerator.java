@@ -13,14 +13,12 @@ import java.util.function.LongSupplier;
  */
 final class WakeUpModerator implements SelectStrategy {
     private static final long TICK_NANOS = SystemClock.NANOS_PER_MILLI;
-    private static final boolean POLL_ONCE_PER_TICK = Boolean.getBoolean("netdb.pollOnce");
     private static final int WINDOW_TICK_COUNT = 64;
 
     private final LongSupplier clockNanos;
     private final LongConsumer sleeper;
     private long windowStartNanos;
     private long eventCount;
-    private long polledTick;
     private boolean moderating;
 
     WakeUpModerator() {
@@ -45,18 +43,6 @@ final class WakeUpModerator implements SelectStrategy {
         if (!hasTasks && !moderating) {
             eventCount++;
             return SELECT;
-        }
-        if (POLL_ONCE_PER_TICK && moderating) {
-            if (nowNanos / TICK_NANOS == polledTick) {
-                if (hasTasks) {
-                    return 0;
-                }
-                sleeper.accept(TICK_NANOS - nowNanos % TICK_NANOS);
-            }
-            polledTick = clockNanos.getAsLong() / TICK_NANOS;
-            int socketCount = poller.get();
-            eventCount += socketCount;
-            return socketCount;
         }
         int readyCount = poller.get();
         if (readyCount == 0 && !hasTasks) {
