@@ -14,9 +14,10 @@ public final class NoiseN {
      * A completed handshake.
      *
      * @param output the ciphertext after sealing, or the payload after opening
-     * @param responderKey the second key of {@code Split()}
+     * @param replyKey the final chaining key. It is independent of the key that encrypted the payload, and has no other
+     *     use because {@code Split()} is never called, which halves the HMACs of a handshake.
      */
-    public record Result(byte[] output, byte[] responderKey, byte[] handshakeHash) {}
+    public record Result(byte[] output, byte[] replyKey, byte[] handshakeHash) {}
 
     public NoiseN(CryptoSuite crypto, byte[] prologue, byte[] responderPublicKey) {
         this.responderPublicKey = responderPublicKey;
@@ -37,8 +38,6 @@ public final class NoiseN {
         return step == null
                 ? null
                 : new Result(
-                        step.output(),
-                        step.state().split().responderKey(),
-                        step.state().handshakeHash());
+                        step.output(), step.state().chainingKey(), step.state().handshakeHash());
     }
 }

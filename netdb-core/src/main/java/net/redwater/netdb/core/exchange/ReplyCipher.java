@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplyCipher(byte[] key, byte[] handshakeHash) {
     static ReplyCipher of(NoiseN.Result handshake) {
-        return new ReplyCipher(handshake.responderKey(), handshake.handshakeHash());
+        return new ReplyCipher(handshake.replyKey(), handshake.handshakeHash());
     }
 
     byte[] sealReply(CryptoSuite crypto, long nonce, byte[] payload) {

@@ -31,7 +31,7 @@ class NoiseInteroperabilityTest {
         assertThat(readMessage(peer, new HandshakeMessage(ephemeral.getPublicKey(), result.output()).encode()))
                 .isEqualTo(PAYLOAD);
         assertThat(result.handshakeHash()).isEqualTo(peer.getHandshakeHash());
-        assertSameKey(peer.split().getSender(), result.responderKey());
+        assertSameKey(peer.split().getSender(), splitReplyKey(result));
     }
 
     @Test
@@ -42,7 +42,7 @@ class NoiseInteroperabilityTest {
         NoiseN.Result result = noiseN.open(staticKeyPair, message.ephemeralKey(), message.ciphertext());
 
         assertThat(result.output()).isEqualTo(PAYLOAD);
-        assertSameKey(peer.split().getReceiver(), result.responderKey());
+        assertSameKey(peer.split().getReceiver(), splitReplyKey(result));
     }
 
     @Test
@@ -82,6 +82,13 @@ class NoiseInteroperabilityTest {
 
         assertThat(new NoiseNkResponder(crypto, new byte[8], staticKeyPair).readRequest(request))
                 .isNull();
+    }
+
+    /** noise-java hides its chaining key, so the tests compare a key that is derived from it. */
+    private byte[] splitReplyKey(NoiseN.Result result) {
+        return new NoiseState(crypto, result.replyKey(), result.handshakeHash())
+                .split()
+                .responderKey();
     }
 
     private HandshakeState startPeer(String pattern, int role) throws GeneralSecurityException {
