@@ -22,6 +22,9 @@ final class DatagramChannels {
     /** Above the protocol's limit, so that a datagram which the kernel truncated is recognized as oversized. */
     private static final int RECEIVE_SLOT_BYTES = 1280;
 
+    /** Most reads find one datagram, and Netty prepares every slot of a batch through JNI whether it is filled or not. */
+    private static final int FIRST_BATCH_SIZE = 4;
+
     private static final int RECEIVE_BATCH_SIZE = 16;
     private static final int MAX_BATCHES_PER_READ = 16;
 
@@ -87,12 +90,12 @@ final class DatagramChannels {
             return new MaxMessageHandle() {
                 @Override
                 public int guess() {
-                    return RECEIVE_BATCH_SIZE * RECEIVE_SLOT_BYTES;
+                    return (totalBytesRead() == 0 ? FIRST_BATCH_SIZE : RECEIVE_BATCH_SIZE) * RECEIVE_SLOT_BYTES;
                 }
 
                 @Override
                 public boolean continueReading(UncheckedBooleanSupplier unused) {
-                    return super.continueReading(() -> lastBytesRead() == guess());
+                    return super.continueReading(() -> lastBytesRead() == attemptedBytesRead());
                 }
             };
         }
