@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.exchange.Channel;
-import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -16,7 +15,6 @@ import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.runtime.UdpSocket;
 
@@ -31,7 +29,7 @@ final class AnswerSampler {
     private final Environment environment;
     private final Contact floodfill;
     private final List<Map.Entry<RoutingKey, SignedRecord>> records;
-    private final Exchange exchange;
+    private final Channel channel;
 
     /** Must be called, like every method, on the loop of {@code socket}. */
     AnswerSampler(Environment environment, UdpSocket socket, Endpoint server, long publishTimeMillis) {
@@ -39,27 +37,21 @@ final class AnswerSampler {
         floodfill = Contact.of(BenchmarkData.deriveRouter(environment.crypto(), 0), server);
         records = List.copyOf(BenchmarkData.signRecords(environment.crypto(), publishTimeMillis)
                 .entrySet());
-        exchange = createExchange(environment);
-        socket.setReceiver((source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
+        channel = BenchmarkData.openChannel(environment, BenchmarkData.PARAMETERS, socket);
         environment.scheduler().schedule(INTERVAL_MILLIS, this::sampleAnswer);
     }
 
     /** Returns one QUERY datagram for each record, each under its own ephemeral key. */
     List<byte[]> sealQueries() {
         List<byte[]> datagrams = new ArrayList<>();
-        Channel channel = createExchange(environment.withTransport((destination, datagram) -> datagrams.add(datagram)))
+        Environment capturingEnvironment =
+                environment.withTransport((destination, datagram) -> datagrams.add(datagram));
+        Channel capturingChannel = BenchmarkData.createExchange(capturingEnvironment, BenchmarkData.PARAMETERS)
                 .getDirectChannel();
-        records.forEach(entry ->
-                channel.send(createRequest(entry.getKey()), response -> {}).cancel());
+        records.forEach(entry -> capturingChannel
+                .send(createRequest(entry.getKey()), response -> {})
+                .cancel());
         return datagrams;
-    }
-
-    private static Exchange createExchange(Environment environment) {
-        return new Exchange(
-                environment,
-                BenchmarkData.PARAMETERS,
-                BenchmarkData.deriveRouter(environment.crypto(), -1),
-                position -> null);
     }
 
     private Request createRequest(RoutingKey routingKey) {
@@ -70,10 +62,9 @@ final class AnswerSampler {
         environment.scheduler().schedule(INTERVAL_MILLIS, this::sampleAnswer);
         Map.Entry<RoutingKey, SignedRecord> entry =
                 records.get(environment.random().nextInt(records.size()));
-        exchange.getDirectChannel()
-                .send(
-                        createRequest(entry.getKey()),
-                        response -> selectCounter(response, entry.getValue()).incrementAndGet());
+        channel.send(
+                createRequest(entry.getKey()),
+                response -> selectCounter(response, entry.getValue()).incrementAndGet());
     }
 
     private AtomicLong selectCounter(Response response, SignedRecord expected) {

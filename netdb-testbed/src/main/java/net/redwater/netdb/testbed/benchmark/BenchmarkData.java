@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.presence.FloodfillMode;
@@ -16,10 +18,12 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.runtime.RouterScheduler;
 import net.redwater.netdb.router.runtime.SystemClock;
+import net.redwater.netdb.router.runtime.UdpSocket;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 
 /** The identities and records that the measured process and the load generator both derive. */
@@ -54,16 +58,34 @@ final class BenchmarkData {
     static Map<RoutingKey, SignedRecord> signRecords(CryptoSuite crypto, long publishTimeMillis) {
         Map<RoutingKey, SignedRecord> records = new LinkedHashMap<>();
         for (int index = 0; index < RECORD_COUNT; index++) {
-            SignedRecord record = SignedRecord.sign(
-                    crypto,
-                    PARAMETERS,
-                    deriveService(crypto, index),
-                    publishTimeMillis,
-                    publishTimeMillis,
-                    new byte[RECORD_BYTES - SignedRecord.OVERHEAD_BYTES]);
+            SignedRecord record =
+                    signRecord(crypto, PARAMETERS, deriveService(crypto, index), publishTimeMillis, RECORD_BYTES);
             records.put(RoutingKey.derive(crypto, PARAMETERS.networkId(), record.getKey(), 0), record);
         }
         return records;
+    }
+
+    /** Returns a record of {@code byteCount} bytes whose body is padding. */
+    static SignedRecord signRecord(
+            CryptoSuite crypto,
+            NetworkParameters parameters,
+            ServiceIdentity identity,
+            long publishTimeMillis,
+            int byteCount) {
+        byte[] body = new byte[byteCount - SignedRecord.OVERHEAD_BYTES];
+        return SignedRecord.sign(crypto, parameters, identity, publishTimeMillis, publishTimeMillis, body);
+    }
+
+    /** Returns the exchange of a load generator, which is no floodfill and relays nothing. */
+    static Exchange createExchange(Environment environment, NetworkParameters parameters) {
+        return new Exchange(environment, parameters, deriveRouter(environment.crypto(), -1), position -> null);
+    }
+
+    /** Returns a direct channel that receives its replies from {@code socket}. */
+    static Channel openChannel(Environment environment, NetworkParameters parameters, UdpSocket socket) {
+        Exchange exchange = createExchange(environment, parameters);
+        socket.setReceiver((source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
+        return exchange.getDirectChannel();
     }
 
     /** Returns the environment of a router on {@code loop}, whose disk is a namespace of {@code database}. */

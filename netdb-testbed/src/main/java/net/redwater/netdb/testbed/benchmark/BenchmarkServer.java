@@ -50,6 +50,10 @@ public final class BenchmarkServer {
                 Set<RoutingKey> pendingKeys = new HashSet<>(records.keySet());
                 records.forEach((routingKey, record) ->
                         storage.put(Storage.Table.RECORDS, routingKey.toByteArray(), record.getBytes(), durable -> {
+                            if (!durable) {
+                                System.err.println("cannot write a record to " + arguments[0]);
+                                System.exit(1);
+                            }
                             if (pendingKeys.remove(routingKey) && pendingKeys.isEmpty()) {
                                 startFounders(loop, sockets, database);
                             }

@@ -111,16 +111,28 @@ public final class FloodfillBenchmark {
         for (int index = 0; index < WARMUP_STEP_COUNT; index++) {
             runStep("warmup", 2 * INITIAL_RATE);
         }
-        long peakRate = 0;
-        double rate = INITIAL_RATE;
-        do {
-            rate *= RAMP_FACTOR;
-            peakRate = Math.max(peakRate, runStep("ramp", rate).answersPerSecond());
-        } while (peakRate > 0.9 * rate);
+        long peakRate = findPeakRate();
         runStep("3x", 3.0 * peakRate);
         runStep("10x", 10.0 * peakRate);
         runStep("0.5x", 0.5 * peakRate);
         runStep("0.5x", 0.5 * peakRate);
+    }
+
+    /** Ends after two consecutive saturated steps, because other work on the machine can spoil a single one. */
+    private long findPeakRate() {
+        long peakRate = 0;
+        double rate = INITIAL_RATE;
+        int saturatedStepCount = 0;
+        while (saturatedStepCount < 2) {
+            rate *= RAMP_FACTOR;
+            long answerRate = runStep("ramp", rate).answersPerSecond();
+            peakRate = Math.max(peakRate, answerRate);
+            saturatedStepCount = answerRate > 0.9 * rate ? 0 : saturatedStepCount + 1;
+        }
+        if (peakRate == 0) {
+            throw new IllegalStateException("the query generator recognized no answer from " + server);
+        }
+        return peakRate;
     }
 
     private StepResult runStep(String name, double queriesPerSecond) {

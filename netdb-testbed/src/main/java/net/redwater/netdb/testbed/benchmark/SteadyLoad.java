@@ -12,7 +12,6 @@ import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
-import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
@@ -24,7 +23,6 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.runtime.UdpSocket;
@@ -78,13 +76,7 @@ public final class SteadyLoad {
         this.floodfill = floodfill;
         this.services = services;
         environment = BenchmarkData.createEnvironment(loop, socket, database, -1);
-        Exchange exchange = new Exchange(
-                environment,
-                network.parameters(),
-                BenchmarkData.deriveRouter(environment.crypto(), -1),
-                position -> null);
-        channel = exchange.getDirectChannel();
-        socket.setReceiver((source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
+        channel = BenchmarkData.openChannel(environment, network.parameters(), socket);
         scheduleSecond();
     }
 
@@ -142,13 +134,8 @@ public final class SteadyLoad {
     private void sendStore() {
         Service service = services.get(nextServiceIndex++ % RECORD_COUNT);
         long nowMillis = environment.clock().getWallTimeMillis();
-        SignedRecord record = SignedRecord.sign(
-                environment.crypto(),
-                network.parameters(),
-                service.identity,
-                nowMillis,
-                nowMillis,
-                new byte[RECORD_BYTES - SignedRecord.OVERHEAD_BYTES]);
+        SignedRecord record = BenchmarkData.signRecord(
+                environment.crypto(), network.parameters(), service.identity, nowMillis, RECORD_BYTES);
         byte[] payload = new StoreQuery(service.routingKey, record.getStamp()).encode(RequestType.STORE);
         List<Request.Target> targets = List.of(new Request.Target(floodfill, payload, false));
         channel.send(new Request(targets, List.of(), 0, record.getBytes(), true, TIMEOUT_MILLIS), response -> {
