@@ -24,6 +24,8 @@ each decision; [docs](../docs) has the current ones.
 ## Membership and presence
 
 - [Agreeing on the floodfill table](membership-agreement.md)
+- [Floodfills that lack some links](missing-links.md)
+- [20,000 routers join at once](mass-join.md)
 - [Detecting isolation](isolation-detection.md)
 - [Lookups during an even split](even-splits.md)
 - [A lookup depends only on its key's replicas](interruptions.md)

@@ -30,8 +30,9 @@ public interface MembershipView {
     boolean isReady();
 
     /**
-     * Returns whether lookups may use the table: it is ready, or the attempt to refresh it has failed. Promise 1 depends
-     * only on a key's closest group, so it also covers an outage of most other floodfills.
+     * Returns whether lookups may use the table: it is ready, or the attempt to refresh it has failed, unless this router is
+     * new and waits for the seeds. Promise 1 depends only on a key's closest group, so it also covers an outage of most other
+     * floodfills.
      */
     default boolean isReadable() {
         return isReady();

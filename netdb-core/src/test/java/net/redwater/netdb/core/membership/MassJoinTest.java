@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.poll.Vote;
+import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import org.junit.jupiter.api.Test;
@@ -57,13 +60,42 @@ class MassJoinTest {
                 .mapToObj(index -> cluster.addRouter().start())
                 .toList();
         cluster.advanceTime(2000);
-        cluster.getNetwork().getScheduler().setLagMillis(100);
-        seeds.forEach(MembershipRouter::start);
+        Roster roster = cluster.getCache()
+                .getTrustedRoster(
+                        cluster.getNetwork().getCrypto(),
+                        cluster.getDefinition().founders());
+        byte[] vote = new Vote(true, true, cluster.getWallMillis(), roster.getDigest(), 1, 0).encode();
+        seeds.forEach(
+                seed -> seed.start().overrideHandler(request -> request.reply(vote, null), MembershipMessage.POLL));
 
         cluster.advanceTime(5000);
 
-        assertThat(joiners).filteredOn(MembershipRouter::isOperational).hasSizeLessThan(5);
+        assertThat(joiners).noneMatch(MembershipRouter::isOperational);
         cluster.waitForAgreement(SEED_COUNT, 240_000);
+    }
+
+    @Test
+    void seedReportsOverloadOnlyDuringABurstOfPolls() {
+        seeds.forEach(MembershipRouter::start);
+        cluster.advanceTime(1000);
+
+        assertThat(pollSeed(300)).filteredOn(Vote::overloaded).hasSizeBetween(100, 102);
+        assertThat(pollSeed(100)).hasSize(100).noneMatch(Vote::overloaded);
+    }
+
+    private List<Vote> pollSeed(int pollCount) {
+        byte[] payload = MembershipMessage.POLL.createWriter().writeU8(0).toByteArray();
+        Request request = Request.createSingle(seeds.get(0).getContact(), payload, 1000);
+        List<Vote> votes = new ArrayList<>();
+        for (int index = 0; index < pollCount; index++) {
+            seeds.get(1)
+                    .getChannel()
+                    .send(
+                            request,
+                            response -> response.replies().forEach(reply -> votes.add(Vote.decode(reply.payload()))));
+        }
+        cluster.advanceTime(1000);
+        return votes;
     }
 
     private long countSentDatagrams(MembershipRouter router) {

@@ -164,28 +164,20 @@ final class MembershipRouter {
 
     private Environment createPausableEnvironment() {
         Environment base = host.getEnvironment();
-        Scheduler scheduler = new Scheduler() {
-            @Override
-            public long getLagMillis() {
-                return base.scheduler().getLagMillis();
-            }
-
-            @Override
-            public Cancellable schedule(long delayMillis, Runnable task) {
-                boolean[] cancelled = {false};
-                Cancellable timer = base.scheduler()
-                        .schedule(
-                                delayMillis,
-                                () -> runUnlessPaused(() -> {
-                                    if (!cancelled[0]) {
-                                        task.run();
-                                    }
-                                }));
-                return () -> {
-                    cancelled[0] = true;
-                    timer.cancel();
-                };
-            }
+        Scheduler scheduler = (delayMillis, task) -> {
+            boolean[] cancelled = {false};
+            Cancellable timer = base.scheduler()
+                    .schedule(
+                            delayMillis,
+                            () -> runUnlessPaused(() -> {
+                                if (!cancelled[0]) {
+                                    task.run();
+                                }
+                            }));
+            return () -> {
+                cancelled[0] = true;
+                timer.cancel();
+            };
         };
         return new Environment(
                 base.clock(),

@@ -25,6 +25,7 @@ final class DepartureTracker {
     private static final long MIN_SILENCE_MILLIS = 30_000;
 
     private static final int MIN_FAILURE_COUNT = 3;
+
     /** Under heavy loss or overload, a longer wait for the second probe would let each false report cause several others. */
     private static final long SECOND_PROBE_DELAY_MILLIS = 3000;
 
@@ -115,12 +116,10 @@ final class DepartureTracker {
     /** Sends the probes that are due. The frequent final probes are sent only if {@code removalAllowed}. */
     void probeSuspects(boolean removalAllowed) {
         long nowMillis = context.getMonotonicMillis();
-
         suspects.values()
                 .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
         List<Suspect> dueSuspects = new ArrayList<>();
         for (Suspect suspect : suspects.values()) {
-
             if (!suspect.cleared
                     && nowMillis - suspect.probeMillis >= getProbeIntervalMillis(suspect, removalAllowed)
                     && dueSuspects.size() < MAX_PROBES_PER_TICK) {

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Cancellable;
 
 /**
@@ -25,8 +26,8 @@ final class JoinThrottle {
     /** Spreads 20,000 routers so thinly that seeds which need 200 microseconds per datagram keep up. */
     private static final long REPEATED_BACKOFF_MILLIS = 32_000;
 
-    /** Peers that stay overloaded by other work must not keep new routers out, so one of this many reports is ignored. */
-    private static final int REPORTS_PER_FORCED_ATTEMPT = 5;
+    /** A lasting flood of polls must not keep new routers out, so they ignore the overload after this many backoffs. */
+    private static final int MAX_BACKOFF_COUNT = 8;
 
     private final MembershipContext context;
     private final Runnable attempt;
@@ -40,10 +41,10 @@ final class JoinThrottle {
 
     /** Founders are too few to matter, and a network's start waits for them. */
     boolean isNeeded(int failureCount, RosterPoll.Availability availability) {
+        NetworkDefinition network = context.network();
         // The second poll asks the founders, which may have outlived the seeds.
-        boolean hasUntriedPeers = failureCount == 1
-                && context.network().founders().size()
-                        > context.network().seeds().size();
+        boolean hasUntriedPeers =
+                failureCount == 1 && network.founders().size() > network.seeds().size();
         return (availability.overloaded() || !(availability.anyReplied() || hasUntriedPeers))
                 && context.getFounders().findMember(context.getOwnPosition()) == null;
     }
@@ -76,13 +77,11 @@ final class JoinThrottle {
                 ? null
                 : Vote.fromReply(context, response.replies().get(0));
         if (vote == null) {
-            waitForCapacity(overloadCount > 0
-                    || !response.replies().isEmpty()
-                    || !response.refusals().isEmpty());
-        } else if (vote.overloaded() && (overloadCount + 1) % REPORTS_PER_FORCED_ATTEMPT != 0) {
+            // Unlike silence, a reply without a vote has not used up the timeout.
+            waitForCapacity(overloadCount > 0 || !response.replies().isEmpty());
+        } else if (vote.overloaded() && overloadCount < MAX_BACKOFF_COUNT) {
             waitForCapacity(true);
         } else {
-
             attempt.run();
         }
     }

@@ -25,7 +25,6 @@ final class RosterDownload {
     private final MembershipContext context;
     private final Roster base;
     private final VoteTally.Ballot ballot;
-
     private final List<Roster> knownRosters;
     private final Consumer<@Nullable Roster> callback;
     private final PageDownload pages;

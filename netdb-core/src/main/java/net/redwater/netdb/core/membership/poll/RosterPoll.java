@@ -134,11 +134,11 @@ public final class RosterPoll {
         List<ReceivedVote> votes = decodeVotes(response);
         long overloadedCount =
                 votes.stream().filter(received -> received.vote().overloaded()).count();
-        int refusalCount = response.refusals().size();
+
         availability = new Availability(
                 !response.replies().isEmpty(),
                 response.replies().size() >= sample.getMajorityCount(),
-                2 * (overloadedCount + refusalCount) > votes.size() + refusalCount);
+                2 * overloadedCount > votes.size());
         List<ReceivedVote> freshVotes =
                 votes.stream().filter(received -> received.vote().fresh()).toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();

@@ -10,17 +10,28 @@ import net.redwater.netdb.core.membership.roster.RosterSketch;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /** Answers polls and downloads from the local roster's recent versions. */
 public final class RosterServer {
+    /** Each new router polls nearly every seed and takes a page from one, so this rate costs a seed about 150 KB/s. */
+    private static final double MAX_POLLS_PER_MILLISECOND = 0.5;
+
+    private static final int MAX_POLL_BURST = 200;
+
+    /** Manifest requests multiply when the bandwidth limit refuses them, and then lower the rate of admitted polls. */
+    private static final int POLLS_PER_MANIFEST_REQUEST = 4;
+
     private final MembershipContext context;
     private final LocalRoster local;
+    private final LeakyBucket recentPolls;
 
     public RosterServer(MembershipContext context, LocalRoster local) {
         this.context = context;
         this.local = local;
+        recentPolls = new LeakyBucket(MAX_POLLS_PER_MILLISECOND, context.getMonotonicMillis());
     }
 
     public void handlePoll(IncomingRequest request, ByteReader reader, boolean isolated) {
@@ -42,7 +53,7 @@ public final class RosterServer {
         }
         Vote vote = new Vote(
                 local.isFresh() && !isolated,
-                context.environment().scheduler().isOverloaded(),
+                recordPolls(1),
                 context.getWallMillis(),
                 roster.getDigest(),
                 roster.getPageCount(),
@@ -63,6 +74,7 @@ public final class RosterServer {
         Roster version = findVersion(reader.readLong());
         int offset = reader.readU8() * Request.MAX_BLOB_BYTES;
         reader.requireEnd();
+        recordPolls(POLLS_PER_MANIFEST_REQUEST);
         if (version == null || offset >= version.getManifest().length) {
             request.refuse(MembershipMessage.EMPTY_PAYLOAD);
             return;
@@ -76,6 +88,13 @@ public final class RosterServer {
         Digest pageDigest = Digest.read(reader);
         reader.requireEnd();
         replyWithAttachment(request, Roster.findPage(local.getVersions(), pageDigest));
+    }
+
+    /** Returns whether polls exceed their rate. Timer lag would be a worse sign: every process lags while it starts. */
+    private boolean recordPolls(int pollCount) {
+        long nowMillis = context.getMonotonicMillis();
+        recentPolls.addWithinCapacity(pollCount, 2 * MAX_POLL_BURST, nowMillis);
+        return recentPolls.getLevel(nowMillis) > MAX_POLL_BURST;
     }
 
     /** Refuses {@code request} if {@code attachment} is null. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The reply to a poll.
  *
  * @param fresh whether the voter is ready and not isolated
- * @param overloaded whether the voter's processor is behind with its work
+ * @param overloaded whether the voter gets so many polls that new routers should wait
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  */
 public record Vote(
