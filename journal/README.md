@@ -19,6 +19,7 @@ each decision; [docs](../docs) has the current ones.
 - [What a publish costs, and what a failing one may cost](publish-cost.md)
 - [Batched attestation](batched-attestation.md)
 - [Referrals that steer hot keys](hot-key-referrals.md)
+- [Faulty proxies and sudden crowds](proxy-failures.md)
 - [A saturated processor must not stay saturated](processor-overload.md)
 
 ## Membership and presence

@@ -2,9 +2,12 @@ package net.redwater.netdb.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import net.redwater.netdb.core.attestation.Attestation;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
@@ -352,6 +355,36 @@ class ProxiedLookupTest extends ProxyTestBase {
         fixture.<Response>awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
 
         assertThat(queries).hasSameSizeAs(replicas);
+    }
+
+    @Test
+    void batchThatTimesOutGetsNoSecondRoundAlthoughRefusalsMakeUpItsQuorums() {
+        overrideHandlers(
+                getJuniorReplicas(),
+                RequestType.ATTEST,
+                request -> request.refuse(new DirectoryReply.Busy(500).encode()));
+        overrideHandlers(getJuniorReplicas().subList(0, 1), RequestType.ATTEST, request -> {});
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+
+        fixture.<Response>awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+
+        assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                .isBetween(1000L, 1100L);
+    }
+
+    @Test
+    void stalledRetryIsCoveredByASecondRequestAtOnce() {
+        refuseLookups(replicas);
+        Set<ByteBuffer> nonces = new HashSet<>();
+        overrideHandlers(proxies, RequestType.PROXY, request -> {
+            nonces.add(ByteBuffer.wrap(ProxyQuery.decode(request.getPayload()).nonce()));
+            request.announceAttachment(2000);
+        });
+
+        client.lookup(fixture.records.service.address(), result -> {});
+        fixture.advanceTime(600);
+
+        assertThat(nonces).hasSize(2);
     }
 
     @Test
