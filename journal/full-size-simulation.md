@@ -75,10 +75,15 @@ Idle traffic is nearly constant. Each listed floodfill costs every router 400 to
 
 **The run with 25,000 did not finish.** Its second minute of crashes, in which removals begin, was stopped after more than
 6 minutes of wall time and 42 GB resident; the first had taken 53 s. Most stack samples were in `RosterDownload`, roster
-decoding and delta computation. When no delta reveals a voter's roster, a router fetches only the missing pages, but then
-encodes, parses and hashes all entries. One process cannot do that for 30,000 routers. Whether rosters converge at 100
-departures a minute, and what that costs a real router, is therefore unknown. A scenario with lookup load at 25,000
+decoding and delta computation. When no delta revealed a voter's roster, a router fetched only the missing pages, but then
+encoded, parsed and hashed all entries. One process cannot do that for 30,000 routers. A scenario with lookup load at 25,000
 floodfills was stopped after 5 virtual seconds to free its cores.
+
+After [sketches and an earlier second probe](missing-links.md), membership alone ran on `MembershipCluster` with 25,000 floodfills,
+5,000 other routers and the same 100 crashes a minute, for 3 minutes. That took 32 minutes of one core and a heap of 19 GB. No router
+was unready at any of the samples, 20 s apart, and none fetched a page. Once removals had begun there were 60 to 284 distinct tables,
+and 41 datagrams or 4.6 KB sent per second and floodfill. With sketches alone there were 698 tables instead of 96 after 100 s,
+probably because a floodfill that heard of a departure late got its third failed probe only at the very end of the slot.
 
 ## More services
 
@@ -112,8 +117,9 @@ These are calculated from the figures above and the protocol's constants.
 | Free stores: 10,000 records | 360,000 to 570,000 services on 2,500 floodfills, with rotations spread | Publishers pay proof of work on the fullest seniors. |
 | `max_record_count`: 20,000 | 780,000 to 1.2 million services | Those seniors refuse new keys. For 1.5 million they hold 25,000 to 37,000 records in about 42 MB at most, and need a limit of 75,000. |
 | A senior's uplink | Measured above: 295 KB/s at 600 services and 5 publishes a second per floodfill | Only more floodfills reduce it. |
-| Every floodfill probes every departed one | About 45 bytes/s per departure a minute: 4.5 KB/s at 25,000 floodfills, without roster downloads | This and the work per roster change grow linearly per router. |
+| Every floodfill probes every departed one | About 45 bytes/s per departure a minute, as measured above at 25,000 floodfills | This and the work per roster change grow linearly per router. |
 | 8,192 candidates | 8,192 new floodfills per probation of 24 hours | Newcomers wait. |
 | Roster format | 49,152 floodfills: about 25 MB of heap and a download of 4.6 MB | Needs a new format, or partial tables and lookups of more than one round trip. |
 
-The design is shown to work under load at 2,500 floodfills. At 25,000 it is shown only to start, idle and answer a new router.
+The design is shown to work under load at 2,500 floodfills. At 25,000 it is shown only to start, idle, answer a new router
+and keep its tables under crashes.
