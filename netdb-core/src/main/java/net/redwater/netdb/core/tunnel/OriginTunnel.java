@@ -37,6 +37,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private long degradationMillis = FirstHop.NEVER;
     private int lastSequence;
 
+    /** The message ID that a refusal of the latest small probe would have, or -1. */
+    private int smallProbeRefusalId = -1;
+
     private long refusalMillis = FirstHop.NEVER;
     private boolean closed;
 
@@ -140,6 +143,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     @Override
     public void sendProbe(boolean fullSize) {
         sendFrame(Frame.createControl(FrameType.PROBE, fullSize ? Frame.MAX_PAYLOAD_BYTES : 0));
+        if (!fullSize) {
+            smallProbeRefusalId = lastSequence & Frame.MAX_MESSAGE_ID;
+        }
     }
 
     @Override
@@ -235,10 +241,16 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     private void handleRefusal(int truncatedSequence) {
+        PendingRequest pending = pendingRequests.removeRequestOfCell(truncatedSequence);
+        if (pending == null && truncatedSequence == smallProbeRefusalId) {
+            // No relay truncates a small cell, so one has probably altered it. An altered full-size probe gets no
+            // answer.
+            monitor.verifyTunnel(TunnelHealth.NEW);
+            return;
+        }
         boolean wasCongested = isCongested();
         refusalMillis = context.getNowMillis();
         listener.handleRefusal(this, wasCongested);
-        PendingRequest pending = pendingRequests.removeRequestOfCell(truncatedSequence);
         if (pending != null) {
             pending.callback().accept(Response.RELAY_BUSY);
         }

@@ -65,7 +65,7 @@ class DegradedNetworkTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DROP", "ACK_AND_DROP"})
+    @EnumSource(names = {"DROP", "ACK_AND_DROP", "MIXED"})
     void lookupsSucceedWhenATenthOfTheRelaysDiscardTraffic(MisbehaviorMode mode) {
         faultyRelays.forEach(relay -> relay.getMisbehavior().setRelayMode(mode));
 
@@ -79,6 +79,14 @@ class DegradedNetworkTest {
         startNetworkAndPublish(seed);
 
         lookupsSucceedWhenATenthOfTheRelaysDiscardTraffic(MisbehaviorMode.ACK_AND_DROP);
+    }
+
+    /** With this seed, every tunnel of some router alters cells, so the last relays refuse its small probes. */
+    @Test
+    void lookupsSucceedWhenATenthOfTheRelaysAlterCells() {
+        startNetworkAndPublish(2);
+
+        lookupsSucceedWhenATenthOfTheRelaysDiscardTraffic(MisbehaviorMode.FORGE);
     }
 
     @Test
