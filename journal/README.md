@@ -38,6 +38,7 @@ each decision; [docs](../docs) has the current ones.
 - [Cell sizes](tunnel-cells.md)
 - [Repairing loss per link, or on a second tunnel](tunnel-retransmission.md)
 - [Failing over without learning from lookups](tunnel-failover.md)
+- [Lookups whose attempts all get lost](fast-hedging.md)
 - [What tunnels cost when relays are slow](tunnel-upkeep.md)
 - [Knowing which floodfills are reachable without revealing who needs them](floodfill-survey.md)
 - [Sharing a relay's tunnel table](relay-table.md)

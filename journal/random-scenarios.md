@@ -97,8 +97,8 @@ Most of those 34 had the causes in [interruptions](interruptions.md); the rest w
 |---|---|---|
 | 2849 | A new router reached 1 of its 3 seeds. | A precondition: a single seed could choose the router's whole table. |
 | 1926 | A retry used the same floodfill as first hop, whose answer was the missing one. | Fixed. |
-| 1942 | A partition followed a pause, so fallback builds went through floodfills that the survey had just found reachable. | Reduced. |
-| 8103, 8303 | Two relays misbehave at random, and attempts through several tunnels in a row are lost. | Open. |
+| 1942 | A partition followed a pause, so fallback builds went through floodfills that the survey had just found reachable. | Reduced here, and again [later](fast-hedging.md). |
+| 8103, 8303 | Two relays misbehave at random, and attempts through several tunnels in a row are lost. | Reduced [later](fast-hedging.md). |
 
 For 1942 we ran 80 variants with other times of the partition and 3 to 7 times the lookups. Single partitions showed no gain.
 
@@ -125,7 +125,8 @@ None removes the kind, and faster hedges add load where silence means overload, 
 
 **What it costs.** In the first 200 mass outages, violations fell from 214 to 0. Outside the precondition, failed lookups fell from
 12,480 to 11,125, stale ones rose from 2 to 4, and failed publishes rose from 830 to 1,089. The checker and the store protocol
-changed between these runs too, and the rise in failed publishes is not explained.
+changed between these runs too. The failed publishes are the cost of the publish backoff: its commit `906896e` alone takes them from
+827 to 1,063. On `22659e4` there are 1,072, and 872 if attempts stay 400 ms apart. Saves differ by 1.2%, 17,462 against 17,673.
 
 **Finding rare failures sooner.** A profile of the exploration is flat, with no method above 8%. Forcing the worst links helped
 instead: with 400 ms, 2% loss, three times the lookups and only the first 20 s, 13 of 150 even splits failed, where the generated

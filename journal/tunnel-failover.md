@@ -94,7 +94,7 @@ Any frame made a tunnel responsive again, so a relay that dropped half of the ce
 | Withhold a tunnel for 15 s after a timeout | | 6 of 150 |
 | Move operations off a tunnel when it becomes suspect (kept) | | 3 of 150 |
 
-**`mixed` is not solved.** In the three failures traced before the last step, both first hops were hostile, and such links leave time for 4 or 5 attempts.
+**`mixed` was not solved here**, but by [fast hedging](fast-hedging.md). In the three failures traced before the last step, both first hops were hostile, and such links leave time for 4 or 5 attempts.
 A last relay can fake gaps, so they count against a first hop for 30 s, half the downtime that replaces it. How many more standbys
 such relays can force is not measured.
 
