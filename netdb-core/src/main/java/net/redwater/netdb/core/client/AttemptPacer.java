@@ -17,7 +17,7 @@ import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
  * alone. Waiting here costs nothing; see journal/processor-overload.md. Rates are in attempts per second.
  */
 final class AttemptPacer {
-    /** Half of an operation's time, so that one refusal by a hostile relay cannot fail it. */
+    /** Half of an operation's time, so that a single refusal by a hostile relay cannot fail it. */
     private static final long LIMIT_MILLIS = 5000;
 
     /** The first limit leaves room for one retry of each operation. */
@@ -26,6 +26,9 @@ final class AttemptPacer {
     private static final double MIN_INITIAL_RATE = 4;
     private static final double MIN_RATE = 1.5;
     private static final double RATE_INCREMENT = 0.5;
+    /** Many admissions in a row mean that the refusing relays have been left, so the increment then grows. */
+    private static final double ADMISSIONS_PER_INCREMENT = 6;
+
     private static final double RATE_DECREASE_FACTOR = 0.6;
 
     /** The attempts of one round trip are refused for the same reason, so they count once. */
@@ -47,6 +50,7 @@ final class AttemptPacer {
     private long limitedUntilMillis = Long.MIN_VALUE;
     private long decreasedAtMillis;
     private long refilledAtMillis;
+    private long consecutiveAdmissionCount;
     private double rate;
     private double tokenCount;
 
@@ -77,6 +81,7 @@ final class AttemptPacer {
 
     /** Records that a relay has refused an attempt. */
     void recordRefusal() {
+        consecutiveAdmissionCount = 0;
         recordOverload();
         if (clock.getMonotonicMillis() - decreasedAtMillis >= DECREASE_INTERVAL_MILLIS) {
             decreasedAtMillis = clock.getMonotonicMillis();
@@ -86,7 +91,8 @@ final class AttemptPacer {
 
     /** Records that all relays have admitted an attempt. */
     void recordAdmission() {
-        rate += RATE_INCREMENT;
+        consecutiveAdmissionCount++;
+        rate += RATE_INCREMENT * Math.max(1, (double) consecutiveAdmissionCount / ADMISSIONS_PER_INCREMENT);
     }
 
     /** Returns whether an attempt may start now. Otherwise the caller must use {@link #awaitToken}. */

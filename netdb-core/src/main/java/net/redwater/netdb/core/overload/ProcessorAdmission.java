@@ -20,18 +20,28 @@ final class ProcessorAdmission {
     /** Two late samples that are further apart may be two stalls. */
     private static final long MAX_SAMPLE_GAP_MILLIS = 1000;
 
+    /** Work within this burst and rate cannot be the cause of a lag, as a cold JVM or another process can. */
+    private static final int LIGHT_LOAD_BURST_COUNT = 16;
+
+    private static final double LIGHT_LOAD_PER_MILLI = 1.0 / 4000;
+
     private final Environment environment;
+    private final LeakyBucket recentWork;
     private long firstLateMillis;
     private long lastLateMillis = Long.MIN_VALUE;
 
     ProcessorAdmission(Environment environment) {
         this.environment = environment;
+        recentWork = new LeakyBucket(LIGHT_LOAD_PER_MILLI, environment.clock().getMonotonicMillis());
     }
 
     /** Returns true with a probability that falls linearly once the lag exceeds the threshold of {@code work}. */
     boolean admitWork(SheddableWork work) {
         long excessMillis = sampleStandingLagMillis() - work.getThresholdMillis();
-        return excessMillis <= 0 || environment.random().nextLong(RAMP_MILLIS) >= excessMillis;
+        return recentWork.addWithinCapacity(
+                        1, LIGHT_LOAD_BURST_COUNT, environment.clock().getMonotonicMillis())
+                || excessMillis <= 0
+                || environment.random().nextLong(RAMP_MILLIS) >= excessMillis;
     }
 
     private long sampleStandingLagMillis() {

@@ -112,6 +112,7 @@ final class BuildScheduler {
     void recordBuildEnd(TunnelBuild build, boolean succeeded) {
         builds.remove(build);
         if (succeeded && !build.getPath().fallback()) {
+            context.serviceBuildLimit().recordSuccess(listener.getKind());
             consecutiveLateCount = 0;
             consecutiveRefusalCount = 0;
         }
@@ -134,7 +135,7 @@ final class BuildScheduler {
 
     /** Starts a build that is disjoint from {@code paths} if it can be, and adds its path to them. */
     private void startBuild(FirstHop hop, List<TunnelPath> paths, Set<Contact> suspectRelays, boolean retry) {
-        if (builds.size() >= MAX_BUILDS) {
+        if (builds.size() >= MAX_BUILDS || !context.serviceBuildLimit().acquireBuild(listener.getKind())) {
             return;
         }
         lastStartMillis = context.getNowMillis();

@@ -3,7 +3,10 @@ package net.redwater.netdb.core.tunnel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,7 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public List<Tunnel> getTunnels() {
         List<OriginTunnel> usable = ranking.getUsableTunnels();
+        findAlternativeFirstHop(usable).ifPresent(usable::add);
         List<OriginTunnel> reliable = new ArrayList<>(usable);
         return Collections.unmodifiableList(
                 reliable.removeIf(OriginTunnel::isUnreliable) && areSufficient(reliable) ? reliable : usable);
@@ -73,6 +77,20 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
     @Override
     public List<Tunnel> getAllTunnels() {
         return Collections.unmodifiableList(ranking.getTunnels());
+    }
+
+    /** If all {@code usable} tunnels start at one floodfill, returns a withheld one that can ask it (R11). */
+    private Optional<OriginTunnel> findAlternativeFirstHop(List<OriginTunnel> usable) {
+        if (usable.isEmpty()
+                || context.selector().isPlainRelay(usable.get(0).getPath().getFirstRelay())) {
+            return Optional.empty();
+        }
+        Contact firstRelay = usable.get(0).getPath().getFirstRelay();
+        Predicate<OriginTunnel> isAlternative =
+                tunnel -> !tunnel.getPath().getFirstRelay().equals(firstRelay);
+        return usable.stream().anyMatch(isAlternative)
+                ? Optional.empty()
+                : ranking.getTunnels().stream().filter(isAlternative).findFirst();
     }
 
     /** Returns whether {@code tunnels} can reach every replica, and have the two last relays that R6 needs. */
@@ -250,7 +268,9 @@ final class ManagedPool implements TunnelPool, TunnelBuild.Listener {
             return kind == PoolKind.CLIENT && ranking.getTunnels().isEmpty();
         }
         List<TunnelPath> workingPaths = replacementPolicy.getWorkingPaths();
-        return 2 * workingPaths.size() < targetCount || workingPaths.stream().anyMatch(TunnelPath::fallback);
+        // One tunnel cannot ask its own first hop (R11), or establish silence (R6).
+        return workingPaths.size() < Math.min(2, targetCount)
+                || workingPaths.stream().anyMatch(TunnelPath::fallback);
     }
 
     /** New tunnels count only once their probe has a result. Until then it is unknown which of them to keep. */

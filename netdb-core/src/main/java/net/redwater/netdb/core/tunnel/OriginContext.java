@@ -14,6 +14,7 @@ record OriginContext(
         RelaySelector selector,
         FirstHopSet firstHops,
         FloodfillFallback fallback,
+        ServiceBuildLimit serviceBuildLimit,
         TunnelStatistics statistics) {
     long getNowMillis() {
         return environment.clock().getMonotonicMillis();

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel;
 
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.RecentLag;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Environment;
@@ -26,7 +27,8 @@ public final class TunnelManager {
             Exchange exchange,
             MembershipView membership,
             Runnable connectivityCheck) {
-        LinkTable links = new LinkTable(environment, exchange.getLoadControl().getRecentLag());
+        RecentLag recentLag = exchange.getLoadControl().getRecentLag();
+        LinkTable links = new LinkTable(environment, recentLag);
         RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
         FirstHopSet firstHops = new FirstHopSet(environment, selector, membership);
         survey = new FloodfillSurvey(
@@ -39,6 +41,7 @@ public final class TunnelManager {
                 selector,
                 firstHops,
                 new FloodfillFallback(environment.clock(), selector, firstHops, survey),
+                new ServiceBuildLimit(environment.clock(), recentLag),
                 new TunnelStatistics(environment.metrics()));
         relayService = new RelayService(environment, parameters, identity.encryptionKeyPair(), links, exchange);
     }

@@ -42,7 +42,7 @@ class AttemptPacerTest {
         }
         assertThat(countAdmittedAttempts(2000)).isEqualTo(3);
 
-        for (int index = 0; index < 37; index++) {
+        for (int index = 0; index < 20; index++) {
             pacer.recordAdmission();
         }
         assertThat(countAdmittedAttempts(2000)).isBetween(39, 41);

@@ -64,16 +64,14 @@ class BusyTest {
     }
 
     @Test
-    void floodfillWithAStandingQueueAnswersNoLookupAndSendsBusyForSome() {
+    void floodfillWithAStandingQueueShedsLookupsAndSendsBusyForSome() {
         network.scheduler.setLagMillis(150);
-        assertThat(network.sendRelayed(request).replies()).hasSize(1);
-        network.scheduler.advanceTime(200);
 
         for (int index = 0; index < 200; index++) {
-            assertThat(network.sendRelayed(Request.createSingle(floodfill.getContact(), ExchangeNetwork.PAYLOAD, 500))
-                            .replies())
-                    .isEmpty();
+            network.sendRelayed(Request.createSingle(floodfill.getContact(), ExchangeNetwork.PAYLOAD, 100));
         }
+
+        assertThat(network.findDatagrams(DatagramType.REPLY)).hasSizeBetween(16, 25);
         assertThat(network.findDatagrams(DatagramType.BUSY)).hasSizeBetween(10, 50);
     }
 

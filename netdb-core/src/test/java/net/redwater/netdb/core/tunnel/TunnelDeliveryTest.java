@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -126,15 +127,19 @@ class TunnelDeliveryTest {
     }
 
     @Test
-    void relaysWithAStandingQueueRefuseRequests() {
+    void relaysWithAStandingQueueRefuseRequestsBeyondALightLoad() {
         Tunnel tunnel = buildTunnel();
         fixture.scheduler.setLagMillis(120);
 
-        assertThat(fixture.awaitResponse(tunnel, fixture.createRequest()).relayBusy())
-                .isFalse();
-        fixture.scheduler.advanceTime(200);
-        assertThat(fixture.awaitResponse(tunnel, fixture.createRequest()).relayBusy())
-                .isTrue();
+        List<Boolean> refusals = IntStream.range(0, 20)
+                .mapToObj(index -> {
+                    fixture.scheduler.advanceTime(100);
+                    return fixture.awaitResponse(tunnel, fixture.createRequest())
+                            .relayBusy();
+                })
+                .toList();
+
+        assertThat(refusals).startsWith(false, false, false, false, false).endsWith(true, true);
     }
 
     private Tunnel buildTunnel() {
