@@ -26,6 +26,16 @@ In the third row, lookups of the hot key had used up their identity's retry budg
 another key without a second attempt. Just before the pacer was merged, seed 1 still had 13 violations. The failures that remain
 are of the hot key, which has 3 or more faulty replicas and so needs two answers for many lookups.
 
+**Seed 6 is not fixed.** Seeds 4 and 5 have no violation either, but in seed 6 the hot key meets the precondition, and 751 of its
+lookups violate promise 1, against 1,757 violations before. The uplinks that refuse work are 91% full, and in the worst 2 s most
+batches fail. These variants differ by no more than we take for noise, and none was kept:
+
+| Records fetched in a second round | Uplink queue at which an answer is sent | Other | Violations |
+|---|---|---|---|
+| 3 | 20, 45, 65 ms | | 172, 570, 693 |
+| 1 | 45 ms | | 580 |
+| 1 | 20, 45 ms | Rounds of 1.5 s, and one hedged pull instead of 4 | 440, 55 |
+
 ## A step to 13,000 lookups a second
 
 | Change, cumulative | Failed |
