@@ -26,9 +26,12 @@ the time until a lookup could have returned its record.
 | Generated mass outages, worst links, twice the lookups | 400 | 2 | 0 |
 | All patterns, worst links, seeds 1,001 to 2,200 | 1,200 | not run | 0 |
 
+With the fix for altered cells below, `mixed` failed none of 1,000 unseen degraded seeds. Nor did it fail 600 unseen seeds of the
+first family without its patch, where 7 of 200 had failed.
+
 ## Relays that discard some cells
 
-In seed 8303 and all 7 other generated failures that we traced, the two hostile relays were the reader's two first hops. So disjoint
+In seed 8303 and in all 7 failing runs of the first family without its patch, the two hostile relays were the reader's two first hops. So disjoint
 tunnels, or replacements that avoid later relays, would not have helped. Each attempt succeeds with some probability, but only 6 to 8
 fitted into the timeout, and they gave the pool too few cells to notice losses.
 
@@ -68,6 +71,9 @@ origin took that for a working but congested tunnel. It now sends a full-size pr
 | Spread fallback builds over the floodfills | 240 | 9 | 115 (38 per 80) |
 | Skip a plain first hop whose latest build is unacknowledged | 240 | 1 | 38 |
 | Shorten the fan-out timeout before the deadline | 240 | 0 | 33 |
+
+The shorter timeout first went down to 800 ms, which on 400 ms links cut off the pull of the record: 1 of 300 degraded runs in mode `forge`
+failed. With one tunnel round trip as its minimum, none of those fails, nor of 160 in this family.
 
 Skipping such hops drew 1% more floodfills as first hops (5,677 against 5,622). Two more changes came from the family with two outages:
 

@@ -168,9 +168,12 @@ final class ReplicaAttempts {
 
     /** A last relay awaits silent replicas for less time if its response would otherwise miss the lookup's deadline. */
     private int getFanOutTimeoutMillis(Attempt attempt) {
-        long slowRoundTripMillis = attempt.tunnel().getRoundTripMillis() * 3 / 2;
+        long roundTripMillis = attempt.tunnel().getRoundTripMillis();
+        long slowRoundTripMillis = roundTripMillis * 3 / 2;
         long availableMillis = deadlineMillis - attempt.startMillis() - slowRoundTripMillis;
-        long timeoutMillis = Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, Math.min(slowRoundTripMillis, availableMillis));
+        // The tunnel's three links take about as long as a query, the pull of its attachment, and one retransmission.
+        long minTimeoutMillis = Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, roundTripMillis);
+        long timeoutMillis = Math.max(minTimeoutMillis, Math.min(slowRoundTripMillis, availableMillis));
         return (int) Math.min(timeoutMillis, Request.MAX_TIMEOUT_MILLIS);
     }
 }

@@ -25,6 +25,7 @@ class FastHedgingTest {
     private final LossyPool pool = new LossyPool();
     private final DirectoryClient client = fixture.clientRouter.factory.createClient("reader", pool);
     private final List<Tunnel> requestTunnels = new ArrayList<>();
+    private final List<Integer> fanOutTimeoutsMillis = new ArrayList<>();
     private Predicate<Tunnel> deliveryFilter = tunnel -> false;
 
     @BeforeEach
@@ -57,8 +58,15 @@ class FastHedgingTest {
     }
 
     @Test
-    void lateAttemptStopsAwaitingSilentReplicasBeforeTheTimeout() {
-        fixture.getClosest().stream().skip(4).forEach(replica -> replica.host.crashProcess());
+    void fanOutTimeoutFallsToOneRoundTripBeforeTheDeadline() {
+        awaitLookup();
+
+        assertThat(fanOutTimeoutsMillis).startsWith(1_800).endsWith(1_200, 1_200, 1_200, 1_200, 1_200, 1_200, 1_200);
+    }
+
+    @Test
+    void lateAttemptStillHasTimeToPullTheRecord() {
+        fixture.network.setDelayMillis(220);
         fixture.network.getScheduler().schedule(7_100, () -> deliveryFilter = tunnel -> true);
 
         assertThat(awaitLookup()).isInstanceOf(OperationResult.Found.class);
@@ -160,6 +168,7 @@ class FastHedgingTest {
         @Override
         public Cancellable send(Request request, Consumer<Response> callback) {
             requestTunnels.add(this);
+            fanOutTimeoutsMillis.add(request.timeoutMillis());
             return deliveryFilter.test(this)
                     ? fixture.clientRouter.getTunnels().get(0).send(request, callback)
                     : Cancellable.NONE;
