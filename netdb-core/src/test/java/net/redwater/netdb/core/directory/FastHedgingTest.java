@@ -65,6 +65,14 @@ class FastHedgingTest {
     }
 
     @Test
+    void lateAttemptSucceedsWithTwoSilentReplicas() {
+        fixture.getClosest().subList(0, 2).forEach(replica -> replica.host.crashProcess());
+        fixture.network.getScheduler().schedule(7_100, () -> deliveryFilter = tunnel -> true);
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
     void lateAttemptStillHasTimeToPullTheRecord() {
         fixture.network.setDelayMillis(220);
         fixture.network.getScheduler().schedule(7_100, () -> deliveryFilter = tunnel -> true);
