@@ -19,6 +19,31 @@ Only the last showed in a run. The others were found by reading, and the 1.4% is
 Two other fixes for the ports were not built. Binding port 0 is impossible, because the network file lists the founders' ports
 before they start. A loopback address per devnet works on Linux, but not on macOS.
 
+## What repetition found
+
+The router's tests, the integration tests and the suites with real processes were repeated on 4 shared cores, at load averages of
+20 to 90. `DevnetLifecycleIT` passed 18 times, and then failed 2 of 10 runs after the lag threshold for optional builds fell from
+20 ms to 2 ms. A publish ended with "too few replicas answered".
+
+The defect was in the product. A service's second tunnel counted as optional, but a tunnel may not ask its own first hop (R11),
+and that devnet needs all 3 floodfills. The simulator reproduced it with 3 floodfills, 1 relay, 2 publishes, and a lag reported
+during a quarter of the time:
+
+| Code | Failed runs of 1,000 with 30 ms of lag | With 80 ms |
+|---|---|---|
+| Threshold of 20 ms (`ecff6c7`) | 430 | 462 |
+| Threshold of 2 ms (`eb82a91`) | 915 | not measured |
+| The second tunnel is required | 49 | 228 |
+| Also, a refusal does not withhold the only tunnel of the other first hop | 8 | 98 |
+| Both, with the limit on service builds and no shedding under light load (`b375b39`) | 8 | 195 |
+
+In the one remaining 30 ms failure that was traced, refusals had lengthened `PublishBackoff`'s interval beyond the 3 s in which
+confirmations must arrive (R4). On `b375b39` the test passed 32 runs in a row, at load averages of 16 to 39.
+
+One of those simulated networks was not healthy after 120 s, the devnet's limit. The first guess, a refused ping that excludes the
+relay from every pool, was wrong: all pings were answered. The relay's record had arrived after the first samples, and the delay
+between samples doubled although they were too small for any tunnel.
+
 ## Checks of determinism
 
 | Check | Result |
