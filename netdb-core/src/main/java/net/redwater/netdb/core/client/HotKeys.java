@@ -59,6 +59,7 @@ final class HotKeys {
 
         Referral referral = ASSUMED_REFERRAL;
         long expiryMillis;
+        long saturatedUntilMillis = Long.MIN_VALUE;
         int answerCount = 1;
         boolean congested;
     }
@@ -107,6 +108,18 @@ final class HotKeys {
         if (findEntry(key) == null) {
             putEntry(key, new Entry(), ASSUMED_RETENTION_MILLIS);
         }
+    }
+
+    /** Records that the replicas themselves have failed to serve this identity, which also makes {@code key} hot. */
+    void recordSaturatedReplicas(RecordKey key) {
+        assumeReferral(key);
+        Objects.requireNonNull(entries.get(key)).saturatedUntilMillis =
+                environment.clock().getMonotonicMillis() + ASSUMED_RETENTION_MILLIS;
+    }
+
+    boolean areReplicasSaturated(RecordKey key) {
+        Entry entry = findEntry(key);
+        return entry != null && environment.clock().getMonotonicMillis() < entry.saturatedUntilMillis;
     }
 
     /** Does nothing unless {@code key} is hot. */

@@ -27,6 +27,9 @@ final class ProxyAttempts {
     /** Refusals of this many attempts only widen the range of proxies. Further ones show that all proxies are full. */
     private static final int IMMEDIATE_ATTEMPT_COUNT = 2;
 
+    /** Sybils cannot keep the witnesses from replying, who are more than this. */
+    private static final int MAX_SATURATED_REPLY_COUNT = 2;
+
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private static final long MIN_TRANSFER_MILLIS = 550;
@@ -55,7 +58,7 @@ final class ProxyAttempts {
         answers = new ProxyAnswers(context, key, states, tally);
         selector = new ProxySelector(context, routingKey);
         requestFactory = new ProxyRequestFactory(context, key, routingKey, selector, tally);
-        fallback = new ProxyFallback(context);
+        fallback = new ProxyFallback(context, key);
         Referral referral = context.hotKeys().getReferral(key);
         enabled = referral.isHot() && context.environment().random().nextInt(100) < referral.proxiedPercent();
     }
@@ -142,7 +145,9 @@ final class ProxyAttempts {
                         && groups.senior().stream().allMatch(senior -> states.getState(senior).reply == null));
         boolean referred = states.areReferring(groups)
                 || (failed && states.isAnyReferring(seniorsOverloaded ? groups.getMembers() : groups.senior()));
-        if (referred) {
+        if (areReplicasSaturated(response)) {
+            context.hotKeys().recordSaturatedReplicas(key);
+        } else if (referred) {
             context.hotKeys().assumeReferral(key);
         }
         if (isHot()) {
@@ -152,8 +157,7 @@ final class ProxyAttempts {
                     .filter(referral -> referral.isHot() || !shed)
                     .ifPresent(referral -> context.hotKeys().putReferral(key, referral));
         }
-        // Replicas whose processors are saturated send nothing at all.
-        enabled = isHot() || (response.timedOut() && !states.hasAnyReply() && requestsByAttemptIndex.isEmpty());
+        enabled = isHot();
     }
 
     /** Adds the valid attestations in {@code response} to the tally. */
@@ -167,15 +171,19 @@ final class ProxyAttempts {
             return;
         }
         discardRoute(attempt);
-        if (answers.getFailedBatchCount() > 0 && !states.hasAnyReply()) {
-            // The replicas are silent to a proxy too. If this key has saturated them, only batching lets them recover.
-            context.hotKeys().assumeReferral(key);
-        }
+        fallback.recordFailure(attempt);
     }
 
     private Request addRequest(Attempt attempt, ProxyRequest sent) {
         requestsByAttemptIndex.put(attempt.index(), sent);
         return sent.request();
+    }
+
+    /** Replicas whose processors are saturated send nothing at all, or a few answers and refusals. Only batching relieves them. */
+    private boolean areReplicasSaturated(Response response) {
+        return response.refusals().isEmpty()
+                ? response.timedOut() && !states.hasAnyReply()
+                : states.countServedReplies() <= MAX_SATURATED_REPLY_COUNT;
     }
 
     private boolean isHot() {

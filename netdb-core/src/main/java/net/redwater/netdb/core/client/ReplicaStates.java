@@ -99,6 +99,13 @@ final class ReplicaStates {
         return count;
     }
 
+    /** Returns how many replicas have sent a reply other than BUSY. */
+    long countServedReplies() {
+        return states.values().stream()
+                .filter(state -> state.reply != null && !state.isBusy())
+                .count();
+    }
+
     boolean hasAnyReply() {
         return states.values().stream().anyMatch(state -> state.reply != null);
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class QuerySender {
     private static final int MIN_RETRY_AFTER_MILLIS = 500;
 
+    /** A read of this many targets asks a whole replica group, which a hot key saturates as a whole. */
+    private static final int MIN_GROUP_TARGET_COUNT = 8;
+
     private final Environment environment;
     private final FanOutDispatcher dispatcher;
     private final FanOut fanOut;
@@ -145,13 +148,15 @@ final class QuerySender {
     }
 
     /**
-     * While this thread is busy, a missing reply is more likely queued than lost. The origin of a relayed read repeats it anyway.
-     * Other requests are repaired, unless most of several targets are missing.
+     * Returns whether the missing replies are more likely queued than lost. Loss rarely affects most targets at once, and it is
+     * the lesser risk while this thread is busy too. The origin of a read repeats it anyway.
      */
     private boolean shouldOmitRetransmissions() {
-        boolean relayedRead = relayFlow != null && plan.upload() == null;
-        boolean mostAreMissing = endpoints.length > 2 && 2 * Integer.bitCount(replyMask) < endpoints.length;
-        return (relayedRead || mostAreMissing) && dispatcher.getRecentLag().wasThreadBusy();
+        boolean isRead = acceptsRefusals() && plan.upload() == null;
+        boolean halfAreMissing = endpoints.length > 2 && 2 * Integer.bitCount(replyMask) <= endpoints.length;
+        return (halfAreMissing && isRead && endpoints.length >= MIN_GROUP_TARGET_COUNT)
+                || ((halfAreMissing || (isRead && relayFlow != null))
+                        && dispatcher.getRecentLag().wasThreadBusy());
     }
 
     private void chargeQuery(SentQuery query) {

@@ -21,6 +21,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.tunnel.RelaySource;
+import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
@@ -151,7 +152,9 @@ final class RelaySampler implements RelaySource {
         long plainRelayCount = relays.stream()
                 .filter(relay -> !table.contains(relay.routerKey()))
                 .count();
-        if (plainRelayCount < SUFFICIENT_SAMPLE_SIZE) {
+        if (relays.size() < TunnelLimits.RELAY_COUNT) {
+            delayMillis = MAX_RETRY_DELAY_MILLIS;
+        } else if (plainRelayCount < SUFFICIENT_SAMPLE_SIZE) {
             delayMillis = earlyRefreshDelayMillis;
             earlyRefreshDelayMillis = Math.min(MAX_REFRESH_DELAY_MILLIS, 2 * delayMillis);
         }

@@ -63,7 +63,7 @@ class ProxyFallbackTest extends ProxyTestBase {
     }
 
     @Test
-    void oneLookupAsksOnlyThreeOfTheClosestGroup() {
+    void lookupsAskOnlyThreeOfTheClosestGroupAndSpareItOnceThoseFail() {
         overrideHandlers(proxies, RequestType.PROXY, Fault.SILENT);
         List<DirectoryFixture.Router> askedReplicas = new ArrayList<>();
         for (DirectoryFixture.Router replica : replicas) {
@@ -73,6 +73,7 @@ class ProxyFallbackTest extends ProxyTestBase {
             });
         }
 
+        assertThat(countDirectQueries(() -> lookup(client))).isZero();
         assertThat(countDirectQueries(() -> lookup(client))).isZero();
 
         assertThat(askedReplicas).hasSize(3).doesNotHaveDuplicates().isSubsetOf(fixture.getClosest());

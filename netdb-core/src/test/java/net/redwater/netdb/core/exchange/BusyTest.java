@@ -90,6 +90,15 @@ class BusyTest {
         assertThat(group.findDatagrams(DatagramType.QUERY).size() > 8).isEqualTo(retransmissionExpected);
     }
 
+    @Test
+    void lastRelayDoesNotRetransmitToAGroupThatIsMostlySilent() {
+        ExchangeNetwork group = new ExchangeNetwork(8);
+        group.setHandler(2, query -> query.reply(new byte[] {1}, null));
+
+        assertThat(group.sendRelayed(group.createLookup()).timedOut()).isTrue();
+        assertThat(group.findDatagrams(DatagramType.QUERY)).hasSize(8);
+    }
+
     /** Precedes the next query by as many from the same source as the floodfill runs at once and queues. */
     private void overloadBeforeNextQuery() {
         network.links.setFilter(datagram -> {
