@@ -27,9 +27,6 @@ final class ProxyAttempts {
     /** Refusals of this many attempts only widen the range of proxies. Further ones show that all proxies are full. */
     private static final int IMMEDIATE_ATTEMPT_COUNT = 2;
 
-    /** Sybils cannot keep the witnesses from replying, who are more than this. */
-    private static final int MAX_SATURATED_REPLY_COUNT = 2;
-
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private static final long MIN_TRANSFER_MILLIS = 550;
@@ -70,11 +67,11 @@ final class ProxyAttempts {
             discardRoute(pendingAttempt);
         }
         enabled |= attempt.index() > 0 && isHot();
-        List<Contact> replicas = enabled && isHot() ? fallback.pollReplicas(attempt, groups.closest()) : List.of();
+        boolean due = enabled && isHot();
+        List<Contact> replicas = due ? fallback.pollReplicas(attempt, groups.closest()) : List.of();
         if (!replicas.isEmpty()) {
             return addRequest(attempt, requestFactory.createFallbackRequest(attempt, replicas));
         }
-        boolean due = enabled && (isHot() || requestsByAttemptIndex.isEmpty());
         ProxyRequest sent = due ? requestFactory.createRequest(attempt, groups.getMembers(), answers) : null;
         if (sent == null) {
             exhausted |= due;
@@ -94,7 +91,7 @@ final class ProxyAttempts {
 
     /** Returns whether the lookup awaits proxies or will ask more. Their refusals never end it, since they may be lies. */
     boolean isActive() {
-        return enabled && !exhausted && (isHot() || requestsByAttemptIndex.isEmpty() || pendingAttempt != null);
+        return enabled && !exhausted && (isHot() || pendingAttempt != null);
     }
 
     /** Returns a BUSY result if all proxies of the latest response refused. */
@@ -145,7 +142,7 @@ final class ProxyAttempts {
                         && groups.senior().stream().allMatch(senior -> states.getState(senior).reply == null));
         boolean referred = states.areReferring(groups)
                 || (failed && states.isAnyReferring(seniorsOverloaded ? groups.getMembers() : groups.senior()));
-        if (areReplicasSaturated(response)) {
+        if (states.areSaturated(response)) {
             context.hotKeys().recordSaturatedReplicas(key);
         } else if (referred) {
             context.hotKeys().assumeReferral(key);
@@ -177,13 +174,6 @@ final class ProxyAttempts {
     private Request addRequest(Attempt attempt, ProxyRequest sent) {
         requestsByAttemptIndex.put(attempt.index(), sent);
         return sent.request();
-    }
-
-    /** Replicas whose processors are saturated send nothing at all, or a few answers and refusals. Only batching relieves them. */
-    private boolean areReplicasSaturated(Response response) {
-        return response.refusals().isEmpty()
-                ? response.timedOut() && !states.hasAnyReply()
-                : states.countServedReplies() <= MAX_SATURATED_REPLY_COUNT;
     }
 
     private boolean isHot() {

@@ -22,6 +22,9 @@ final class ReplicaStates {
     /** A hostile replica must not be able to postpone the next attempt for long. */
     private static final long MAX_RETRY_DELAY_MILLIS = 2000;
 
+    /** Sybils cannot keep the witnesses from replying, who are more than this. */
+    private static final int MAX_SATURATED_REPLY_COUNT = 2;
+
     private final Map<RecordKey, ReplicaState> states = new HashMap<>();
 
     ReplicaState getState(Contact replica) {
@@ -99,14 +102,22 @@ final class ReplicaStates {
         return count;
     }
 
-    /** Returns how many replicas have sent a reply other than BUSY. */
-    long countServedReplies() {
-        return states.values().stream()
+    /**
+     * Returns whether {@code response} suggests saturated processors. Such replicas send nothing at all, or a few answers and
+     * refusals. Those that shed the key have had time to decrypt its queries.
+     */
+    boolean areSaturated(Response response) {
+        if (response.refusals().isEmpty()) {
+            return response.timedOut() && !hasAnyReply();
+        }
+        long servedCount = states.values().stream()
                 .filter(state -> state.reply != null && !state.isBusy())
                 .count();
+        return servedCount <= MAX_SATURATED_REPLY_COUNT
+                && states.values().stream().noneMatch(ReplicaState::isSheddingKey);
     }
 
-    boolean hasAnyReply() {
+    private boolean hasAnyReply() {
         return states.values().stream().anyMatch(state -> state.reply != null);
     }
 

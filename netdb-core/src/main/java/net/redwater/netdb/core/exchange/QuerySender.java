@@ -153,10 +153,10 @@ final class QuerySender {
      */
     private boolean shouldOmitRetransmissions() {
         boolean isRead = acceptsRefusals() && plan.upload() == null;
-        boolean halfAreMissing = endpoints.length > 2 && 2 * Integer.bitCount(replyMask) <= endpoints.length;
-        return (halfAreMissing && isRead && endpoints.length >= MIN_GROUP_TARGET_COUNT)
-                || ((halfAreMissing || (isRead && relayFlow != null))
-                        && dispatcher.getRecentLag().wasThreadBusy());
+        boolean mostAreMissing = endpoints.length > 2 && 2 * Integer.bitCount(replyMask) < endpoints.length;
+        return dispatcher.getRecentLag().wasThreadBusy()
+                ? mostAreMissing || (isRead && relayFlow != null)
+                : mostAreMissing && isRead && endpoints.length >= MIN_GROUP_TARGET_COUNT;
     }
 
     private void chargeQuery(SentQuery query) {
