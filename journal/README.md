@@ -21,6 +21,8 @@ each decision; [docs](../docs) has the current ones.
 - [Referrals that steer hot keys](hot-key-referrals.md)
 - [Faulty proxies and sudden crowds](proxy-failures.md)
 - [A saturated processor must not stay saturated](processor-overload.md)
+- [Pacing, and a cold start of all routers](pacing.md)
+- [Why 1,000 one-core machines overloaded](saturated-replicas.md)
 
 ## Membership and presence
 

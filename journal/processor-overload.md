@@ -106,8 +106,8 @@ now sends its cells without them. With 170 µs times 2 for 12 s, that alone took
 
 The second row is load balancing: a refusal moves a client to another tunnel, so slow hosts end up relaying less.
 
-## Not solved
+## What this left
 
-Load beyond the capacity of all hosts together fails lookups with `BUSY`, which the checker counts against promise 1. Useful
-throughput is then well below capacity, because a refusal crosses the whole tunnel and costs 12 of a lookup's 31 datagrams. At
+[Pacing](pacing.md) later replaced the retry budget and most thresholds above. Until then, load beyond the capacity of all hosts together failed lookups with `BUSY`, which the checker counts against promise 1. Useful
+throughput was then well below capacity, because a refusal crosses the whole tunnel and costs 12 of a lookup's 31 datagrams. At
 2.5 times the load for 10 s, 22,000 of about 40,000 lookups failed, and none that began more than a few seconds after it.

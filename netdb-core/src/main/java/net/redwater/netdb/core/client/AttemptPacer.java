@@ -14,7 +14,7 @@ import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
  * Congestion control for one identity: limits the rate of its attempts for a few seconds after evidence of overload.
  *
  * <p>A refusal crosses the whole tunnel, so identities that retried at once would keep the relays saturated with refusals
- * alone. Waiting here costs nothing; see journal/processor-overload.md. Rates are in attempts per second.
+ * alone. Waiting here costs nothing; see journal/pacing.md. Rates are in attempts per second.
  */
 final class AttemptPacer {
     /** Half of an operation's time, so that a single refusal by a hostile relay cannot fail it. */

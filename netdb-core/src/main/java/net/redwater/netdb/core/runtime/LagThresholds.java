@@ -2,7 +2,7 @@ package net.redwater.netdb.core.runtime;
 
 /**
  * What a router gives up as its {@link Scheduler#getLagMillis timer lag} grows, in order. Each step saves less or costs more
- * than the one before; journal/processor-overload.md has the measurements.
+ * than the one before; journal/pacing.md has the measurements.
  */
 public final class LagThresholds {
     /** Above this average, cells are sent without acknowledgments, and optional builds wait. */

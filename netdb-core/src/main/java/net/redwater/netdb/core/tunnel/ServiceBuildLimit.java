@@ -6,7 +6,7 @@ import net.redwater.netdb.core.runtime.Clock;
 
 /**
  * Limits the builds of all of a router's services together while its thread is busy. After a restart they all publish at
- * once, and their refused builds would displace the lookups; see journal/processor-overload.md.
+ * once, and their refused builds would displace the lookups; see journal/pacing.md.
  */
 final class ServiceBuildLimit {
     private static final int BURST_BUILD_COUNT = 4;
