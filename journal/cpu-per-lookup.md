@@ -1,6 +1,6 @@
 # CPU per lookup: the baseline, the profile, and a missed target
 
-The target for `i2pd-parity.toml` was 1.0 ms of CPU per lookup. We measure 1.6 ms, down from 2.2, and i2pd 2.9 ms.
+The target for `i2pd-parity.toml` was 1.0 ms of CPU per lookup. We measure 1.6 ms, down from 2.2, and i2pd 2.5 to 2.9 ms.
 The gains are under "A faster X25519" below and in [event-loop.md](event-loop.md).
 
 ## The baseline
@@ -92,9 +92,78 @@ Pairs of simultaneous runs on the two halves of 32 cores, with wake-up moderatio
 
 The compiler, the collector and SQLite were suspects, but together take 4%. The loops take 80% in user mode and 16% in the
 kernel. In a profile at a fifth of the rate, Curve25519 has 36%, SHA-256 5%, ChaCha20 4% and Netty 7%, and the rest is flat.
-The final figures are in [the manual](../docs/performance.md): 1.8 times better than i2pd, not the 2 that we aimed for.
+The final figures are in [the manual](../docs/performance.md): 1.6 times better than i2pd, not the 2 that we aimed for.
 
 On 20 cores, 9,000 lookups a second had a p99 of 28 ms and 10,500 of 48 ms. 12,000 exceed the cores, and 39% failed.
+
+## A second profile
+
+The unchanged scenario on 16 cores, 59,002 samples:
+
+| Work | Share |
+|---|---|
+| X25519 agreements: the origin's; the floodfills' | 20.9%; 17.5% |
+| Ed25519, key generation and other calls of AWS-LC | 4.7% |
+| The kernel: sending; receiving; sleeping and polling; fsync | 10.5%; 2.9%; 3.8%; 1.8% |
+| HMAC and SHA-256; ChaCha20 | 5.7%; 5.2% |
+| Netty and our adapters | 8.4% |
+| The core without cryptography | 8.1% |
+| The compiler; the testbed; SQLite | 3.6%; 2.6%; 1.2% |
+
+Curve25519 and the kernel are 63%, or 1.0 of 1.6 ms. Half of i2pd's time, 1.3 ms, would take removing half of everything else,
+in which no method of the core has more than 0.5%. The spares' agreements are a calculated 4%, and the pull 2%, but both buy
+tail latency ([lookup-options.md](lookup-options.md)). We found no datagram that could go without lengthening the tail.
+
+The variants are system properties in commit `7b97d79`. A run's time varies by 10% with the host, so small gains were read from
+profiles, as a function's samples per 100 samples of X25519 agreement. A whole lookup has about 250.
+
+| Variant | Samples without | With | Gain | Kept |
+|---|---|---|---|---|
+| (a) Replies use the chaining key, without `Split()`, as I2P's tunnel build replies do | HMAC: 11.6, 12.5, 13.0 | 7.9, 8.1, 7.4 | 1.8% | yes |
+| (b) 4 slots in the first `recvmmsg` of a read, then 16 | Netty: 10.6, 10.9, 10.3 | 8.7, 8.3, 7.9 | 0.9%, some of it perhaps (c)'s | yes |
+| (c) Netty's adaptive allocator | `send`: 2.3, 3.2, 2.1 | 2.7, 1.9, 1.8 | noise | no |
+| Bouncy Castle for messages up to 64 bytes, to save the JNI call | Ciphers and other cryptography: 35.4, 35.7, 35.0 | 39.5 | -1.7% | no |
+
+Whole runs, two at a time on the halves of 32 cores, in µs per lookup:
+
+| Variant | CPU | Remark |
+|---|---|---|
+| None | 1,802; 1,765 | |
+| X25519 through Conscrypt's public API | 1,957; 1,916 | see below |
+| One poll per millisecond, never a second | 1,776 | p50 9.3 instead of 6.3 ms |
+| (b) alone | 1,872 | |
+| `-XX:-TieredCompilation`; `-XX:CompileThresholdScaling=0.2` | 1,797; 1,733 | |
+| 12 loops | 1,671 | p99 19 ms, and less peak capacity |
+| None, with the profiler attached, as in all later rows | 1,764; 1,857; 1,774 | |
+| (a), (b) and (c), beside those three, and in all later rows | 1,719; 1,724; 1,707 | |
+| A router's inlining limits; lower compile thresholds; both | 1,792; 1,732; 1,809 | |
+| The parallel collector | 1,631 | p99.9 45 instead of 23 to 29 ms |
+| `-XX:-TieredCompilation` | 1,604 | its profile shows no gain: 259 samples |
+
+Runs in sequence do not resolve the gain of (a) and (b): see the next table.
+
+**No public API matches AWS-LC's X25519 yet.** 2.5.0 is still ACCP's newest release. Conscrypt, the fastest other library above,
+costs 9% more per lookup, and we would accept 5%. Its key objects only wrap the raw bytes, so reusing them would save little.
+
+## All alternating runs
+
+CPU per lookup in ms, then the p99 in ms. Each series ran on its own machine, in the order of its rows.
+
+| Series | Program | CPU | p99 |
+|---|---|---|---|
+| 1 | `baseline` | 2.33†, 2.14, 2.16 | 127†, 21.0, 21.5 |
+| | With AWS-LC and wake-up moderation | 1.62, 1.57, 1.85† | 11.8, 11.2, 103† |
+| 2 | `1d5c8cd`, without (a) and (b) | 1.52, 1.68, 1.65 | 10.2, 12.8, 16.4 |
+| | i2pd 2.59.0 | 2.89, 2.62, 2.56 | 1,608, 1,605, 1,605 |
+| | `22641e0`, with them | 1.70, 1.63, 1.73 | 11.5, 11.3, 12.0 |
+| 3 | `57c2af5` and i2pd 2.59.0 | in [the manual](../docs/performance.md) | |
+| | `57c2af5` without (a) and (b) | 1.69, 1.67, 1.56 | 13.0, 11.9, 11.2 |
+
+† Other tenants competed for the cores. One more such run had 1.86 ms and a p99 of 37.9 ms.
+
+We had reported 1.8 times less CPU than i2pd, from one run of it on another machine. Side by side it is 1.5 to 1.7.
+Only Debian's packages reach the quiet machines, hence 2.59.0. At 800 lookups a second on a busy machine, it and commit 8535be16
+both took 3.73 ms. 2.59.0 reads `i2cp.dontPublishLeaseSet` inverted, so the load generator passes the opposite value.
 
 ## One process per router
 
