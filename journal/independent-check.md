@@ -73,6 +73,23 @@ on `c9e4cbd`, with `--jobs 3` and the default seed 1. It ran once, under `nice -
 The lookups include 579 in `kills` and 2,871 in `restores` that got no reply from the reader's API, also outside the
 precondition; both schedules kill readers.
 
+## The run after pacing and fast hedging
+
+Commit `feb1330`, with `--jobs 3` and seed 1, in 7 minutes at load averages of 8 to 47. It ran once, and all 12 checks had
+**0 violations** in each schedule. The model that ran it committed no protocol code, but had proposed
+[three small fixes](intermittent-tests.md#what-repetition-found).
+
+| Schedule | Saves | Service lookups | Inside promise 1's precondition | `BUSY` or `UNAVAILABLE`, all outside it | Promise 3 cases | Promise 4 cases, both checks |
+|---|---|---|---|---|---|---|
+| `kills` | 1,407 | 31,167 | 27,963 | 16 | 19,185 | 66,583 |
+| `restores` | 1,271 | 30,537 | 25,498 | 0 | 27,131 | 128,639 |
+| `partitions` | 1,423 | 27,917 | 23,455 | 115 | 24,917 | 81,480 |
+| `removal` | 2,164 | 55,508 | 47,034 | 0 | 52,205 | 183,156 |
+| `overload` | 1,322 | 60,397 | 47,173 | 569 | 7,470 | 40,256 |
+| `forgeries` | 1,455 | 34,022 | 32,228 | 0 | 20,350 | 59,847 |
+
+The lookups include 539 in `kills` and 2,430 in `restores` that got no reply from the reader's API.
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |

@@ -38,11 +38,13 @@ during a quarter of the time:
 | Both, with the limit on service builds and no shedding under light load (`b375b39`) | 8 | 195 |
 
 In the one remaining 30 ms failure that was traced, refusals had lengthened `PublishBackoff`'s interval beyond the 3 s in which
-confirmations must arrive (R4). On `b375b39` the test passed 32 runs in a row, at load averages of 16 to 39.
+confirmations must arrive (R4). On `b375b39` the test passed 32 runs in a row, at load averages of 16 to 39,
+and on `feb1330` another 27.
 
 One of those simulated networks was not healthy after 120 s, the devnet's limit. The first guess, a refused ping that excludes the
 relay from every pool, was wrong: all pings were answered. The relay's record had arrived after the first samples, and the delay
-between samples doubled although they were too small for any tunnel.
+between samples doubled although they were too small for any tunnel. Such a sample is now refreshed without backoff. When the
+relay joins after 5 minutes, a prototype of that fix cut the mean wait of 200 seeds from 326 s to 10 s.
 
 ## Checks of determinism
 
