@@ -131,3 +131,7 @@ changed between these runs too. The failed publishes are the cost of the publish
 **Finding rare failures sooner.** A profile of the exploration is flat, with no method above 8%. Forcing the worst links helped
 instead: with 400 ms, 2% loss, three times the lookups and only the first 20 s, 13 of 150 even splits failed, where the generated
 ones failed about 4 times in 1,000.
+
+## The fourth run
+
+After [fast hedging](fast-hedging.md), which addresses the kinds of 1942 and 8303, seeds 1 to 10,000 have no violation on `feb1330`.

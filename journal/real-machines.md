@@ -19,7 +19,7 @@ plan without its Sybils in 5 s.
 **First launch.** Copying one file to all machines took 4 minutes instead of the 40 s that we allowed, so the hosts began
 after the setup. 20,000 routers without a table then asked the 16 seeds, whose machines spent about 90% of their core
 outside the JVM and dropped 140,000 to 290,000 datagrams each within 30 s (4 sampled). `run-host` now refuses so late a
-start. The seeds' vulnerability to a mass join remains.
+start. The seeds' vulnerability to a [mass join](mass-join.md) was fixed later.
 
 **Second launch.**
 
@@ -167,8 +167,8 @@ We stopped it at about 390 s, when over 60% failed, and checked no history. Two 
 - **A datagram cost more.** The same 1,260 a second took 75% of the core instead of 55%.
 - **Idle traffic was three times as high,** 480 datagrams a second instead of 150. We simulated 2,500 floodfills of which 2.5% lack
   15% of their links. Traffic doubled from 100 s on, when the removal timeout made rosters differ. Under saturation it also began to
-  grow after about 60 s. So we suspect that disagreement about members feeds overload through roster downloads. That is not traced
-  further, and not fixed.
+  grow after about 60 s. So we suspect that disagreement about members feeds overload through roster downloads. That was
+  [fixed later](missing-links.md), but [a hot key](saturated-replicas.md) probably started the overload.
 
 Our wrong guess was that a clean run on 300 machines would carry over.
 
@@ -178,3 +178,17 @@ The same commit and the unchanged scenario on the same number of cores, with a s
 Up to 256 of these machines keep their links open, and a larger host evens out hot replicas and shares its JIT compiler.
 This run was complete and had no violation; [performance](../docs/performance.md#real-machines) has its figures. Idle traffic
 was the expected 140 datagrams a second per core. Checking took each machine under a minute.
+
+## Third round: with pacing
+
+[pacing.md](pacing.md) has the changes, and a comparison on 20 machines. No run on 1,000 machines was made.
+
+| Machines | Commit | Faults | Result |
+|---|---|---|---|
+| 20 | `0fc4a12` | All lose power; later one restarts empty | 8,200 lookups failed in the 50 s after the restart, and none on the empty machine. No violation of promise 3 or 4. |
+| 100 | `feb1330` | All faults of the second round but the last | No violation in 997,146 lookups and 13,530,858 checks of acknowledgements. The empty machine failed no lookup. |
+| 100 | `feb1330` | All lose power | 49,537 lookups failed in 70 s. 23,547 violations of promise 1 and 15 of promise 3; no loss in 2,856,822 checks of acknowledgements. |
+
+The last run differs from the second round's in its timing, so its lower counts are only a rough comparison. At its end 4% of the lookups
+still failed, mostly with a replica's `BUSY`, and 10 machines were over 100 ms late. We suspect the replicas of popular keys, but did not
+trace it. The empty machine kept its history for the checker, and lost only its routers' databases.
