@@ -140,7 +140,17 @@ Whole runs, two at a time on the halves of 32 cores, in µs per lookup:
 | The parallel collector | 1,631 | p99.9 45 instead of 23 to 29 ms |
 | `-XX:-TieredCompilation` | 1,604 | its profile shows no gain: 259 samples |
 
-Runs in sequence do not resolve the gain of (a) and (b): see the next table.
+Runs in sequence, under "All alternating runs" below, show no gain from (a) and (b). Simultaneous pairs of `57c2af5`, which
+share the host's load, show 0.4 to 4.5%. The halves were swapped after each pair, and other tenants were active:
+
+| Seconds that the cores waited for the host | CPU without; with | p99, ms | Failed lookups of 75,280 |
+|---|---|---|---|
+| 580 | 2,006; 1,998 | 10,000; 10,000 | 1,501; 4,708 |
+| 27 | 1,701; 1,685 | 27; 23 | 0 |
+| 14 | 1,726; 1,648 | 21; 14 | 0 |
+| 87 | 1,838; 1,789 | 104; 94 | 0 |
+
+In one such pair, a floodfill's peak was 19,124 and 19,152 queries a second, and at 3 times that load it kept 101% and 88%.
 
 **No public API matches AWS-LC's X25519 yet.** 2.5.0 is still ACCP's newest release. Conscrypt, the fastest other library above,
 costs 9% more per lookup, and we would accept 5%. Its key objects only wrap the raw bytes, so reusing them would save little.
