@@ -135,3 +135,4 @@ ones failed about 4 times in 1,000.
 ## The fourth run
 
 After [fast hedging](fast-hedging.md), which addresses the kinds of 1942 and 8303, seeds 1 to 10,000 have no violation on `feb1330`.
+Nor have 2,000 seeds from 70,001, which had never been run. `faults.toml` on sockets has none in 480,696 lookups.
