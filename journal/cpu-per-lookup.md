@@ -183,3 +183,6 @@ compiled code whereas i2pd's processes share theirs, and did not confirm that. C
 `-XX:CompileThresholdScaling=0.2` gave 5.1 instead of 5.7 ms, but raised a floodfill's resident memory to 143 MiB on JDK 25.
 In one further round the host withheld much of the CPU time: 2,000 a second had a p99 of 1.7 s and 2 violations of promise 1,
 and at 3,500 22% failed.
+
+Three later runs of `feb1330` on another idle machine, without i2pd beside them, took 1.44, 1.40 and 1.56 ms per lookup, with a p99
+of 9.2, 8.6 and 9.7 ms. No change in between aimed at CPU time, so we attribute the difference to the machine.
