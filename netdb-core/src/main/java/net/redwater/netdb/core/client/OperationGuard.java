@@ -69,7 +69,7 @@ final class OperationGuard {
 
     /** A suspend is added to the monotonic time only once it is confirmed, which may be after a later call has begun. */
     private long getRunningMillis() {
-        return environment.clock().getMonotonicMillis() - environment.clock().getSuspendedMillis();
+        return environment.clock().getRunningMillis();
     }
 
     private boolean isBlocked() {

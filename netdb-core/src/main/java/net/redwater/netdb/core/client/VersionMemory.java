@@ -68,13 +68,13 @@ final class VersionMemory {
         if (entries.isEmpty()) {
             environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteEntries);
         }
-        Entry entry = new Entry(value, environment.clock().getMonotonicMillis() + retentionMillis);
+        Entry entry = new Entry(value, environment.clock().getRunningMillis() + retentionMillis);
         entries.put(index, entry);
         return entry;
     }
 
     private void deleteObsoleteEntries() {
-        long nowMillis = environment.clock().getMonotonicMillis();
+        long nowMillis = environment.clock().getRunningMillis();
         entries.entrySet().removeIf(entry -> {
             boolean obsolete = entry.getValue().deletionTimeMillis <= nowMillis;
             if (obsolete) {

@@ -63,7 +63,7 @@ final class RecordStore {
      * The index entry of a durable record.
      *
      * @param sequence the rank of its commit since this process started, from 1
-     * @param deletionMillis in monotonic time, so that a step of the wall clock cannot delete an acknowledged record (R9)
+     * @param deletionMillis in running time, so that no clock step, suspend or vote can delete an acknowledged record (R9)
      */
     record Entry(
             StampedKey version, long sequence, long publishTimeMillis, long retentionEndMillis, long deletionMillis) {}
@@ -190,7 +190,7 @@ final class RecordStore {
     /** Deletes the records whose every older version has expired on every clock (R2). */
     private void deleteObsoleteRecords() {
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
-        long nowMillis = environment.clock().getMonotonicMillis();
+        long nowMillis = environment.clock().getRunningMillis();
         for (Map<RoutingKey, Entry> entries : entriesByType.values()) {
             List<RoutingKey> obsoleteKeys = entries.values().stream()
                     .takeWhile(entry -> entry.deletionMillis <= nowMillis)
@@ -228,7 +228,7 @@ final class RecordStore {
                 ++lastSequence,
                 header.publishTimeMillis(),
                 header.publishTimeMillis() + retentionMillis,
-                environment.clock().getMonotonicMillis() + retentionMillis);
+                environment.clock().getRunningMillis() + retentionMillis);
         records.put(routingKey, record);
         entriesByType
                 .computeIfAbsent(header.type(), unused -> new LinkedHashMap<>())

@@ -13,9 +13,12 @@ public interface Clock {
         return getWallTimeMillis();
     }
 
-    /** Returns the part of the monotonic time that was added for system suspends. */
-    default long getSuspendedMillis() {
-        return 0;
+    /**
+     * Returns the monotonic time without system suspends. No step of a clock and no peer can advance it, so it never runs faster
+     * than the true time. Only this time may decide that a record or a version can be forgotten (R2, R9).
+     */
+    default long getRunningMillis() {
+        return getMonotonicMillis();
     }
 
     /** Returns the wall time for records that this router signs, which must not show its own clock's error (R12). */

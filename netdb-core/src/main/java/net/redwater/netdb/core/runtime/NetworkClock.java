@@ -87,8 +87,8 @@ public final class NetworkClock implements Clock, Scheduler {
     }
 
     @Override
-    public long getSuspendedMillis() {
-        return suspendedMillis;
+    public long getRunningMillis() {
+        return hostClock.getMonotonicMillis();
     }
 
     @Override
@@ -115,7 +115,7 @@ public final class NetworkClock implements Clock, Scheduler {
 
     /**
      * Adds {@code wallMillis} to the wall time, and verifies it. Time counts as spent suspended only as far as the system clock
-     * has stepped too: records and versions are deleted by the monotonic clock, which peers alone must not advance (R2, R9).
+     * has stepped too. A step that the peers share looks the same, so {@link #getRunningMillis} counts neither.
      *
      * @param peerGainMillis how much the peers' clocks have gained on the wall time since the previous verification
      */

@@ -19,6 +19,8 @@ final class RemovalGuard {
     private final Prober prober;
     private boolean open;
     private long closedMillis;
+
+    /** In running time, because a clock step that passes for a suspend ages no record. */
     private long lossStartMillis;
 
     RemovalGuard(MembershipContext context, Prober prober) {
@@ -29,7 +31,7 @@ final class RemovalGuard {
 
     void resetTimes() {
         closedMillis = context.getMonotonicMillis();
-        lossStartMillis = closedMillis;
+        lossStartMillis = context.clock().getRunningMillis();
     }
 
     void updateState(int tableSize, int silentCount, boolean isolated) {
@@ -42,7 +44,7 @@ final class RemovalGuard {
         boolean viable = tableSize - silentCount >= MIN_TABLE_SIZE
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
         if (open || !viable) {
-            lossStartMillis = nowMillis;
+            lossStartMillis = context.clock().getRunningMillis();
         }
     }
 
@@ -60,7 +62,7 @@ final class RemovalGuard {
      * nothing that was saved before the loss, and the reachable ones may remove them.
      */
     boolean isLossPermanent() {
-        return context.getMonotonicMillis() - lossStartMillis
+        return context.clock().getRunningMillis() - lossStartMillis
                 > context.getParameters().getMaxRetentionMillis();
     }
 }
