@@ -37,6 +37,21 @@ Only the last was built.
   fail every lookup at a skew that the network tolerates.
 - A query is answered twice if its time was ahead of the floodfill's by more than the floodfill's downtime.
 
+## The filters could be filled
+
+Overfilling does not drop "a few" queries. 60,000 small queries a second from one source reached the 16 MiB limit, and every
+further one went into the last filter. For 200 s after the flood, 80% of honest queries were false positives and dropped silently.
+
+| Option | Why not |
+|---|---|
+| A filter per source | A replay can come from any address, so every filter must be checked, and spoofed sources make any number. |
+| Record only answered queries | The bandwidth limit then bounds the rate, but 4 MB/s still answers 45,000 a second (calculated). |
+| BUSY while the filters are full | Explicit, but it still lasts for the retention of 188 s after the flood. |
+| **Admit no more than the filters hold** | Chosen: 25,000 a second, with the fair admission of the bandwidth shares. |
+
+In `ReplayTest`, during 4 s of that flood all 40 queries of other sources are answered. Memory now follows the clock skew
+instead of being fixed. With 6 million fingerprints, more than the limit lets in, 0.03% of the additions were false positives.
+
 ## Wrong guess
 
 We wanted to drop the reply's random nonce, since a query is answered once. The second case above would then encrypt two replies

@@ -32,7 +32,11 @@ A floodfill needs an entry for most tunnels in the network. A `LinkedHashMap` wo
 A floodfill could already group queries by their last relay. We counted, per last relay, the lookups of each ephemeral key:
 508 relays carried 80,695 requests under 1,623 keys. Two requests through one relay were of the same tunnel with probability
 0.43; with the key that is certain or excluded. The key adds **1.5 bits** to what the relay's address tells. That is more than we
-had guessed. The scenario has about 2 origins per relay, as the full-size network has. Nothing links two tunnels.
+had guessed. The scenario has about 2 origins per relay, as the full-size network has.
+
+We first wrote here that nothing links two tunnels. That was wrong: a retry asks for the same key through a second tunnel, and
+so joins two ephemeral keys. A later review found chains of 11 minutes. With a key per request a retry would join only two last
+relays, each of which about two other origins share.
 
 A plain counter as the nonce would also have shown each floodfill how many requests the tunnel sent to all others. The count
 therefore restarts every second.

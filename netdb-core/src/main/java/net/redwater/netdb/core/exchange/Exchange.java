@@ -8,10 +8,10 @@ import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
     static final int MAX_RELAYED_REQUESTS = 1024;
     static final int MAX_RELAYED_ATTACHMENTS = 4;
-
-    /** How long a floodfill keeps one ephemeral key for its direct requests. */
-    private static final long DIRECT_KEY_LIFETIME_MILLIS = 10 * 60_000;
 
     private final Environment environment;
     private final LoadControl loadControl;
@@ -31,8 +28,8 @@ public final class Exchange {
     private final QueryServer server;
     private final LongSupplier networkTimeMillis;
     private final long ownPosition;
-    private @Nullable RequestSealer directSealer;
-    private long directSealerExpiryMillis;
+    private final RequestSealer floodfillSealer;
+
     private int relayedRequestCount;
 
     /** Creates an exchange without a bandwidth limit. */
@@ -76,6 +73,7 @@ public final class Exchange {
         prologue = parameters.createNoisePrologue();
         this.networkTimeMillis = networkTimeMillis;
         ownPosition = identity.key().getPosition();
+        floodfillSealer = RequestSealer.createDirect(environment, prologue, identity.encryptionKeyPair());
         dispatcher = new FanOutDispatcher(environment, loadControl);
         ReplayGuard replayGuard =
                 new ReplayGuard(environment.clock(), networkTimeMillis, parameters.maxClockSkewMillis());
@@ -99,7 +97,8 @@ public final class Exchange {
     /** Returns the sealer for the requests of one tunnel, which its last relay executes. */
     public RequestSealer createSealer() {
         long backdatingMillis = environment.random().nextInt(ReplayGuard.MAX_BACKDATING_MILLIS);
-        return new RequestSealer(environment, prologue, () -> networkTimeMillis.getAsLong() - backdatingMillis, true);
+        return RequestSealer.createRelayed(
+                environment, prologue, () -> networkTimeMillis.getAsLong() - backdatingMillis);
     }
 
     /** Returns whether this router is below its limit of concurrent relayed requests. */
@@ -116,6 +115,10 @@ public final class Exchange {
      */
     public void relayRequest(byte[] encodedRequest, Flow flow, Consumer<byte[]> responseConsumer) {
         FanOutPlan plan = FanOutPlan.decode(encodedRequest);
+        if (!QueryNonces.isExpiring(plan.nonce())) {
+            // Targets would take its queries for this router's own.
+            throw new MalformedMessageException("the nonce of a relayed request lacks the flag of expiry");
+        }
         boolean admitted = canRelay();
         relayedRequestCount++;
         FanOut fanOut = new FanOut(
@@ -156,7 +159,7 @@ public final class Exchange {
     }
 
     private Cancellable sendDirect(Request request, Consumer<Response> callback) {
-        SealedRequest sealedRequest = getDirectSealer().sealRequest(request);
+        SealedRequest sealedRequest = selectDirectSealer(request).sealRequest(request);
         FanOut fanOut = new FanOut(
                 dispatcher,
                 sealedRequest.getPlan(),
@@ -169,19 +172,16 @@ public final class Exchange {
     }
 
     /**
-     * A floodfill's address is public, so it may keep a key. Any other router uses one per request, which cannot link its
-     * addresses. Direct queries do not expire, because a router learns the network's time from them.
+     * A floodfill's address is public, so it uses its own key, which authenticates it. Any other router uses a new key for each
+     * request, which cannot link its addresses.
      */
-    private RequestSealer getDirectSealer() {
-        Clock clock = environment.clock();
-        long nowMillis = clock.getMonotonicMillis();
-        if (directSealer == null
-                || nowMillis >= directSealerExpiryMillis
-                || floodfillResolver.apply(ownPosition) == null) {
-            directSealer =
-                    new RequestSealer(environment, prologue, () -> clock.getMonotonicMillis() - nowMillis, false);
-            directSealerExpiryMillis = nowMillis + DIRECT_KEY_LIFETIME_MILLIS;
-        }
-        return directSealer;
+    private RequestSealer selectDirectSealer(Request request) {
+        boolean isAuthenticated = floodfillResolver.apply(ownPosition) != null
+                || request.targets().stream()
+                        .anyMatch(target -> RequestType.of(target.payload()).isForFloodfillsOnly());
+        return isAuthenticated
+                ? floodfillSealer
+                : RequestSealer.createDirect(
+                        environment, prologue, environment.crypto().generateAgreementKeyPair(environment.random()));
     }
 }

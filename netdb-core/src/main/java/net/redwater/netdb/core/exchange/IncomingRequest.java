@@ -1,13 +1,17 @@
 package net.redwater.netdb.core.exchange;
 
 import java.util.function.Consumer;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** A decrypted query, to be answered at most once, immediately or later. */
 public interface IncomingRequest {
-    /** Returns the datagram's source, which may be spoofed unless an upload has arrived. */
+    /** Returns the datagram's source, which proves no role: it may be a last relay's, or spoofed unless an upload has arrived. */
     Endpoint getSource();
+
+    /** Returns whether {@code floodfill} has encrypted this query with its own key, and sent it from its own endpoint. */
+    boolean isSentBy(Contact floodfill);
 
     /** Returns the plaintext, starting with its request type byte. */
     byte[] getPayload();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key of one query, which only the origin and that target know. It encrypts the request's secret, the reply and the
- * attachment. Every target knows the request's secret and could forge a payload, so a reply authenticates the payload
- * that it answers.
+ * attachment. It depends on the sealed payload, so that another target, which knows the request's secret, cannot replace
+ * that. The secret is random, so the key is unique even where a floodfill's nonces repeat after a restart.
  *
  * <p>A query that is answered twice yields the same key, so the target adds a random salt to its nonces. An expiring
  * query is answered at most once per start of the target, and needs a shorter salt than one that can be replayed freely.
@@ -30,14 +30,17 @@ final class QueryCipher {
 
     private final CryptoSuite crypto;
     private final byte[] key;
-    private final byte[] sealedPayload;
+
     private final int saltBytes;
 
     QueryCipher(CryptoSuite crypto, byte[] sessionSecret, long nonce, byte[] sealedPayload) {
         this.crypto = crypto;
         key = crypto.hmac(
-                sessionSecret, new ByteWriter(Long.BYTES).writeLong(nonce).toByteArray());
-        this.sealedPayload = sealedPayload;
+                sessionSecret,
+                new ByteWriter(Long.BYTES + sealedPayload.length)
+                        .writeLong(nonce)
+                        .writeBytes(sealedPayload)
+                        .toByteArray());
         saltBytes = QueryNonces.isExpiring(nonce) ? Integer.BYTES : Long.BYTES;
     }
 
@@ -48,7 +51,7 @@ final class QueryCipher {
         return result;
     }
 
-    /** Returns a number that identifies this query, whatever its payload and its datagram's header. */
+    /** Returns a number that identifies this query, whatever its datagram's header. */
     long getFingerprint() {
         return new ByteReader(key).readLong();
     }
@@ -59,21 +62,22 @@ final class QueryCipher {
         random.nextBytes(salt);
         return new ByteWriter(saltBytes + payload.length + CryptoSuite.TAG_BYTES)
                 .writeBytes(salt)
-                .writeBytes(crypto.seal(key, getNonce(salt, REPLY_KIND), sealedPayload, payload))
+                .writeBytes(crypto.seal(key, getNonce(salt, REPLY_KIND), RequestCipher.NO_ASSOCIATED_DATA, payload))
                 .toByteArray();
     }
 
     byte @Nullable [] openReply(byte[] sealedReply) {
         byte[] ciphertext = Arrays.copyOfRange(sealedReply, saltBytes, sealedReply.length);
-        return crypto.open(key, getNonce(sealedReply, REPLY_KIND), sealedPayload, ciphertext);
+        return crypto.open(key, getNonce(sealedReply, REPLY_KIND), RequestCipher.NO_ASSOCIATED_DATA, ciphertext);
     }
 
     byte[] sealAttachment(byte[] sealedReply, byte[] attachment) {
-        return crypto.seal(key, getNonce(sealedReply, ATTACHMENT_KIND), sealedPayload, attachment);
+        return crypto.seal(key, getNonce(sealedReply, ATTACHMENT_KIND), RequestCipher.NO_ASSOCIATED_DATA, attachment);
     }
 
     byte @Nullable [] openAttachment(byte[] sealedReply, byte[] sealedAttachment) {
-        return crypto.open(key, getNonce(sealedReply, ATTACHMENT_KIND), sealedPayload, sealedAttachment);
+        return crypto.open(
+                key, getNonce(sealedReply, ATTACHMENT_KIND), RequestCipher.NO_ASSOCIATED_DATA, sealedAttachment);
     }
 
     private long getNonce(byte[] sealedReply, int kind) {

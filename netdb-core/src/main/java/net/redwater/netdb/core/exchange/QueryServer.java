@@ -5,6 +5,7 @@ import java.util.Map;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.NoiseN;
+import net.redwater.netdb.core.overload.FairRateLimit;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
@@ -24,6 +25,7 @@ final class QueryServer {
     private final ServedQueryTable table;
     private final SecretCache secrets;
     private final ReplayGuard replayGuard;
+    private final FairRateLimit relayedQueryLimit;
     private final Counter receivedQueries;
     private final Counter expiredQueries;
     private final Counter replayedQueries;
@@ -43,6 +45,7 @@ final class QueryServer {
                 environment.metrics().getCounter("queries_received", "Authentic queries of any type received.");
         secrets = new SecretCache(environment, MAX_SECRET_COUNT);
         this.replayGuard = replayGuard;
+        relayedQueryLimit = loadControl.createRateLimit(ReplayGuard.MAX_QUERIES_PER_SECOND);
         expiredQueries = environment.metrics().getCounter("queries_expired", "Queries dropped because of their time.");
         replayedQueries =
                 environment.metrics().getCounter("queries_replayed", "Queries dropped because they were seen before.");
@@ -56,7 +59,11 @@ final class QueryServer {
         if (handleRetransmission(source, datagram)) {
             return;
         }
-        if (!context.loadControl().submitQuery(source, datagram.priority(), () -> serveQuery(source, datagram))) {
+        boolean isRelayed = QueryNonces.isExpiring(datagram.nonce());
+        boolean admitted = (!isRelayed || relayedQueryLimit.admitRequest(source, datagram.getRank()))
+                && context.loadControl()
+                        .submitQuery(source, datagram.priority(), isRelayed, () -> serveQuery(source, datagram));
+        if (!admitted) {
             context.refusals().sendBusy(source, datagram.queryId(), false);
         }
     }
@@ -80,10 +87,16 @@ final class QueryServer {
             return;
         }
         ServedQuery.Plaintext plaintext = openQuery(datagram);
-        if (QueryNonces.isExpiring(datagram.nonce())
-                && !replayGuard.addFingerprint(plaintext.queryCipher().getFingerprint())) {
-            replayedQueries.increment();
-            return;
+        if (QueryNonces.isExpiring(datagram.nonce())) {
+            RequestType type = RequestType.of(plaintext.payload());
+            if (!type.isRelayable()) {
+                throw new MalformedMessageException("a request of type " + type + " has come through a tunnel");
+            }
+            if (!replayGuard.addFingerprint(plaintext.queryCipher().getFingerprint())) {
+                replayedQueries.increment();
+                return;
+            }
+            relayedQueryLimit.recordRequest(source);
         }
         ServedQuery query =
                 new ServedQuery(context, source, datagram, plaintext, byteCount -> table.chargeMemory(key, byteCount));

@@ -9,8 +9,8 @@ import net.redwater.netdb.core.runtime.Clock;
  * Admits each expiring query once, and only near the time in its nonce (R13). Otherwise a last relay could keep the
  * queries that it was given, send them later, and watch the record change by the size and timing of the replies.
  *
- * <p>Fingerprints are kept in Bloom filters, which have no false negatives. So a flood of queries cannot make this router
- * forget one: beyond {@link #MAX_TOTAL_CAPACITY} it only makes it drop some new ones.
+ * <p>Fingerprints are kept in Bloom filters, which have no false negatives. They are never overfilled, because
+ * {@link #MAX_QUERIES_PER_SECOND} bounds what is added, so a flood of queries has no effect once it has ended.
  */
 final class ReplayGuard {
     /** How much the time in a nonce may precede the request, to mask the error of the origin's estimate of the time. */
@@ -19,8 +19,8 @@ final class ReplayGuard {
     /** The backdating, the nonce's resolution, the way through the tunnel, and the fan-out's timeout. */
     static final int MAX_TRANSIT_MILLIS = MAX_BACKDATING_MILLIS + 1000 + 2000 + Request.MAX_TIMEOUT_MILLIS;
 
-    /** 16 MiB, which with the default clock skew lasts for 20,000 queries a second. */
-    static final int MAX_TOTAL_CAPACITY = 1 << 22;
+    /** The caller refuses queries beyond this rate, which takes 18 MiB with the default clock skew. */
+    static final int MAX_QUERIES_PER_SECOND = 25_000;
 
     private static final int MIN_FILTER_CAPACITY = 1 << 8;
     private static final int MAX_FILTER_CAPACITY = 1 << 19;
@@ -66,7 +66,7 @@ final class ReplayGuard {
                 int bitIndex = getBitIndex(fingerprint, probe);
                 words[bitIndex / Long.SIZE] |= 1L << bitIndex;
             }
-            count = Math.min(capacity, count + 1);
+            count++;
             lastAdditionMillis = nowMillis;
         }
 
@@ -115,10 +115,8 @@ final class ReplayGuard {
         if (filters.isEmpty() || filters.getLast().count == filters.getLast().capacity) {
             int capacity = Math.max(
                     MIN_FILTER_CAPACITY, Math.min(MAX_FILTER_CAPACITY, Integer.highestOneBit(totalCapacity / 2)));
-            if (totalCapacity + capacity <= MAX_TOTAL_CAPACITY) {
-                filters.addLast(new BloomFilter(capacity));
-                totalCapacity += capacity;
-            }
+            filters.addLast(new BloomFilter(capacity));
+            totalCapacity += capacity;
         }
         filters.getLast().addFingerprint(fingerprint, nowMillis);
         return true;

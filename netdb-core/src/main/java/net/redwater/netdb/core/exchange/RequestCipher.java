@@ -16,7 +16,7 @@ final class RequestCipher {
     static final int PAYLOAD_OVERHEAD_BYTES = 1 + CryptoSuite.TAG_BYTES;
 
     private static final long UPLOAD_NONCE = 256;
-    private static final byte[] NO_ASSOCIATED_DATA = {};
+    static final byte[] NO_ASSOCIATED_DATA = {};
 
     private final CryptoSuite crypto;
     private final byte[] key;

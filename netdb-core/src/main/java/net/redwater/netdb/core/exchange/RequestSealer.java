@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.NoiseN;
@@ -13,7 +14,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts requests under one ephemeral key, so that each floodfill costs one key agreement on each side, and not one per
+ * Encrypts requests under one key pair, so that each floodfill costs one key agreement on each side, and not one per
  * query. A floodfill can link the queries of one sealer, so a sealer for relayed requests must serve a single tunnel.
  */
 public final class RequestSealer {
@@ -25,28 +26,53 @@ public final class RequestSealer {
 
     private final Environment environment;
     private final byte[] prologue;
+    private final Supplier<AgreementKeyPair> keyPairSupplier;
     private final LongSupplier clockMillis;
     private final boolean expires;
     private @Nullable Session session;
     private long nonce;
 
-    private record Session(AgreementKeyPair ephemeral, SecretCache secrets) {}
+    private record Session(AgreementKeyPair keyPair, SecretCache secrets) {}
 
-    /** If {@code expires}, targets compare {@code clockMillis} with the network's time, and answer a query only once. */
-    RequestSealer(Environment environment, byte[] prologue, LongSupplier clockMillis, boolean expires) {
+    private RequestSealer(
+            Environment environment,
+            byte[] prologue,
+            Supplier<AgreementKeyPair> keyPairSupplier,
+            LongSupplier clockMillis,
+            boolean expires) {
         this.environment = environment;
         this.prologue = prologue;
+        this.keyPairSupplier = keyPairSupplier;
         this.clockMillis = clockMillis;
         this.expires = expires;
+    }
+
+    /** Targets compare {@code clockMillis} with the network's time, and answer each query of this sealer only once. */
+    static RequestSealer createRelayed(Environment environment, byte[] prologue, LongSupplier clockMillis) {
+        return new RequestSealer(
+                environment,
+                prologue,
+                () -> environment.crypto().generateAgreementKeyPair(environment.random()),
+                clockMillis,
+                true);
+    }
+
+    /** Direct queries do not expire, because a router learns the network's time from them. Their nonces only count. */
+    static RequestSealer createDirect(Environment environment, byte[] prologue, AgreementKeyPair keyPair) {
+        long startMillis = environment.clock().getMonotonicMillis();
+        return new RequestSealer(
+                environment,
+                prologue,
+                () -> keyPair,
+                () -> environment.clock().getMonotonicMillis() - startMillis,
+                false);
     }
 
     public SealedRequest sealRequest(Request request) {
         CryptoSuite crypto = environment.crypto();
         long timeMillis = clockMillis.getAsLong();
         if (session == null || timeMillis < QueryNonces.getTimeMillis(nonce) - MAX_CLOCK_REGRESSION_MILLIS) {
-            session = new Session(
-                    crypto.generateAgreementKeyPair(environment.random()),
-                    new SecretCache(environment, MAX_SECRET_COUNT));
+            session = new Session(keyPairSupplier.get(), new SecretCache(environment, MAX_SECRET_COUNT));
             nonce = QueryNonces.getInitial(expires);
         }
         nonce = QueryNonces.computeNext(nonce, timeMillis, expires);
@@ -78,7 +104,7 @@ public final class RequestSealer {
             spareMask |= target.spare() ? 1 << targetIndex : 0;
         }
         FanOutPlan plan = new FanOutPlan(
-                session.ephemeral().getPublicKey(),
+                session.keyPair().getPublicKey(),
                 nonce,
                 sealedPayloads,
                 sealedTargets,
@@ -99,7 +125,7 @@ public final class RequestSealer {
         if (secret == null) {
             secret = Objects.requireNonNullElseGet(
                     new NoiseN(environment.crypto(), prologue, floodfill.encryptionKey())
-                            .deriveInitiatorSecret(current.ephemeral()),
+                            .deriveInitiatorSecret(current.keyPair()),
                     () -> environment.generateRandomBytes(CryptoSuite.KEY_BYTES));
             current.secrets().addSecret(tag, secret);
         }

@@ -62,7 +62,7 @@ final class LookupHandler {
 
     void handleAttest(IncomingRequest request) {
         AttestQuery query = AttestQuery.decode(request.getPayload());
-        if (!placement.isFloodfill(request.getSource())) {
+        if (!placement.isSentByFloodfill(request)) {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }

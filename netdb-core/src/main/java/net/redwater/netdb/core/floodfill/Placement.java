@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.membership.TableState;
@@ -14,7 +15,6 @@ import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
-import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** This floodfill's share of the key space, and its peers, in every table that a publisher may be using (R8). */
@@ -154,13 +154,14 @@ final class Placement {
         return contact == null ? membership.findCandidate(position) : contact;
     }
 
-    /** Returns whether the floodfill at {@code position} has the endpoint {@code source}. */
-    boolean isFloodfill(long position, Endpoint source) {
+    boolean isSentByFloodfill(IncomingRequest request, long position) {
         Contact contact = findContact(position);
-        return contact != null && contact.endpoint().equals(source);
+        return contact != null && request.isSentBy(contact);
     }
 
-    boolean isFloodfill(Endpoint source) {
-        return membership.hasFloodfillAt(source);
+    boolean isSentByFloodfill(IncomingRequest request) {
+        return membership.getWriteTables().stream()
+                .flatMap(table -> table.findContacts(request.getSource()).stream())
+                .anyMatch(request::isSentBy);
     }
 }

@@ -114,8 +114,8 @@ final class ReconciliationHandler {
 
     /** Returns false if the request has been refused. */
     private boolean admitRequester(IncomingRequest request, long requesterPosition) {
-        boolean isPeer = requesterPosition != placement.getPosition()
-                && placement.isFloodfill(requesterPosition, request.getSource());
+        boolean isPeer =
+                requesterPosition != placement.getPosition() && placement.isSentByFloodfill(request, requesterPosition);
         if (!isPeer) {
             request.refuse(new DirectoryReply.NotReady().encode());
         }

@@ -83,7 +83,7 @@ final class StoreHandler implements RequestHandler {
             return;
         }
         if (!placement.isWriteReplica(query.routingKey())
-                || !(waiter.fromPublisher || placement.isFloodfill(request.getSource()))) {
+                || !(waiter.fromPublisher || placement.isSentByFloodfill(request))) {
             request.refuse(new DirectoryReply.NotReady().encode());
         } else if (admitQuery(waiter)) {
             long deferralMillis = getDeferralMillis(waiter);

@@ -109,6 +109,10 @@ public final class LoadControl implements Admission {
         return createFlow(trafficClass, getSourceId(source), source);
     }
 
+    public FairRateLimit createRateLimit(int requestsPerSecond) {
+        return new FairRateLimit(environment, requestsPerSecond, this::getSourceId);
+    }
+
     /** Returns the class that pays for the reply to a request of {@code type}. */
     public TrafficClass classifyReply(RequestType type, Endpoint source, boolean hasAttachment) {
         TrafficClass trafficClass = TrafficClass.of(type, hasAttachment);
@@ -146,9 +150,10 @@ public final class LoadControl implements Admission {
      * Runs {@code task}, which answers a query, now or after a short wait. Returns false, and never runs it, if the processor
      * is overloaded. Floodfills' upkeep is refused only by a full queue, so that overload causes no removal (O4).
      */
-    public boolean submitQuery(Endpoint source, Priority priority, Runnable task) {
-        boolean admitted = (controller.admitWork(Stage.TRANSIT, priority) || isFloodfillUpkeep(source, priority))
-                && submitHandshake(source, priority, task);
+    public boolean submitQuery(Endpoint source, Priority priority, boolean isRelayed, Runnable task) {
+        boolean isFloodfillUpkeep = !isRelayed && isFloodfillUpkeep(source, priority);
+        boolean admitted = (controller.admitWork(Stage.TRANSIT, priority) || isFloodfillUpkeep)
+                && submitTask(source, priority, isFloodfillUpkeep, task);
         if (admitted) {
             queryRate.recordQuery(controller.isProcessorSaturated(), getNowMillis());
         }
@@ -191,12 +196,15 @@ public final class LoadControl implements Admission {
      * if the processor is overloaded.
      */
     public boolean submitHandshake(Endpoint source, Priority priority, Runnable task) {
+        return submitTask(source, priority, isFloodfillUpkeep(source, priority), task);
+    }
+
+    private boolean submitTask(Endpoint source, Priority priority, boolean isFloodfillUpkeep, Runnable task) {
         if (handshakes.acquireInlineSlot()) {
             task.run();
             return true;
         }
-        return handshakes.enqueueTask(
-                source, priority, isFloodfillUpkeep(source, priority), () -> environment.runDeferredTask(task));
+        return handshakes.enqueueTask(source, priority, isFloodfillUpkeep, () -> environment.runDeferredTask(task));
     }
 
     private boolean isFloodfillUpkeep(Endpoint source, Priority priority) {

@@ -1,9 +1,8 @@
 package net.redwater.netdb.core.overload;
 
 import net.redwater.netdb.core.runtime.Environment;
-import org.jspecify.annotations.Nullable;
 
-/** The bandwidth of one {@link TrafficClass}. It tracks keys and sources only while it is congested. */
+/** The bandwidth of one {@link TrafficClass}.   */
 public final class Share {
     /** The burst that a share may send on its reservation, in milliseconds of the whole uplink. */
     private static final int BURST_MILLIS = 400;
@@ -14,10 +13,6 @@ public final class Share {
      */
     private static final double MAX_BACKLOG_RATIO = 4;
 
-    /** Below this pressure everything is admitted. */
-    private static final double CONGESTED_PRESSURE = 0.125;
-
-    private static final long TRACKING_TIMEOUT_MILLIS = 2000;
     private static final double MAX_FAIR_FRACTION = 1.0 / 8;
     private static final int MAX_OFFER_COUNT = 2048;
 
@@ -28,8 +23,7 @@ public final class Share {
     /** Counts milliseconds of the whole uplink. */
     private final LeakyBucket reservation;
 
-    private @Nullable FairAdmission fairAdmission;
-    private long congestedAtMillis;
+    private final FairAdmission fairAdmission;
     private double offerCount = 1;
     private double pullCount = 1;
 
@@ -37,6 +31,7 @@ public final class Share {
         this.environment = environment;
         this.uplink = uplink;
         this.trafficClass = trafficClass;
+        fairAdmission = new FairAdmission(environment.random());
         reservation = new LeakyBucket(trafficClass.getReservedFraction(), getNowMillis());
     }
 
@@ -67,23 +62,18 @@ public final class Share {
     }
 
     boolean isCongested() {
-        return getPressure() >= CONGESTED_PRESSURE;
+        return getPressure() >= FairAdmission.CONGESTED_PRESSURE;
     }
 
     /** Returns whether the share is congested and {@code key} takes over an eighth of it. This precedes refusals. */
     boolean isOverFairShare(long key) {
-        return fairAdmission != null
-                && fairAdmission.getKeyFraction(key) > MAX_FAIR_FRACTION
+        return fairAdmission.getKeyFraction(key) > MAX_FAIR_FRACTION
                 && fairAdmission.getKeyBytes(key) > MAX_FAIR_FRACTION * BURST_MILLIS * uplink.getBytesPerMilli()
                 && isCongested();
     }
 
     boolean admitRequest(long key, long sourceId, double rank) {
-        double pressure = getPressure();
-        FairAdmission admission = updateTracking(pressure);
-        boolean admitted = admission == null
-                || admission.admitRequest(key, sourceId, rank, pressure, getNowMillis())
-                || pressure < CONGESTED_PRESSURE;
+        boolean admitted = fairAdmission.admitRequest(key, sourceId, rank, getPressure(), getNowMillis());
         if (!admitted) {
             uplink.recordRefusal(trafficClass, getNowMillis());
         }
@@ -92,15 +82,14 @@ public final class Share {
 
     boolean isExhaustedBy(long key, double minPressure) {
         double pressure = getPressure();
-        return updateTracking(pressure) != null && pressure >= minPressure && isOverFairShare(key);
+        fairAdmission.recordPressure(pressure, getNowMillis());
+        return pressure >= minPressure && isOverFairShare(key);
     }
 
     void chargeBytes(long key, long sourceId, double byteCount) {
         long nowMillis = getNowMillis();
         reservation.addAmount(byteCount / uplink.getBytesPerMilli(), nowMillis);
-        if (fairAdmission != null) {
-            fairAdmission.recordUsage(key, sourceId, byteCount, nowMillis);
-        }
+        fairAdmission.recordUsage(key, sourceId, byteCount, nowMillis);
     }
 
     void chargeBlob(long key, long sourceId, double byteCount) {
@@ -120,18 +109,6 @@ public final class Share {
 
     void recordPull() {
         pullCount++;
-    }
-
-    private @Nullable FairAdmission updateTracking(double pressure) {
-        if (pressure >= CONGESTED_PRESSURE) {
-            congestedAtMillis = getNowMillis();
-            if (fairAdmission == null) {
-                fairAdmission = new FairAdmission(environment.random(), congestedAtMillis);
-            }
-        } else if (fairAdmission != null && getNowMillis() - congestedAtMillis > TRACKING_TIMEOUT_MILLIS) {
-            fairAdmission = null;
-        }
-        return fairAdmission;
     }
 
     private long getNowMillis() {

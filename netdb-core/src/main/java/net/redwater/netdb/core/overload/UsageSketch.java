@@ -5,7 +5,7 @@ final class UsageSketch {
     private static final int ROW_LENGTH = 512;
 
     /** A cell with less has been idle for a few half-lives. */
-    private static final float MIN_ACTIVE_BYTES = 16;
+    static final float MIN_ACTIVE_BYTES = 16;
 
     /** Added to the total, so that the first users of a new sketch do not look heavy. */
     private static final double PRIOR_BYTES = 2048;

@@ -87,7 +87,7 @@ final class ReachabilityServer {
         request.requestUpload(upload -> {
             DialBackOrder order = DialBackOrder.decode(upload);
             Floodfill forwarder = context.membership().getTable().findFloodfill(order.floodfillPosition());
-            if (forwarder == null || !forwarder.contact().endpoint().equals(request.getSource())) {
+            if (forwarder == null || !request.isSentBy(forwarder.contact())) {
                 request.refuse(new byte[0]);
                 return;
             }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -22,8 +23,8 @@ public final class FloodfillTable {
     private final PositionIndex memberIndex;
     private final PositionIndex seniorIndex;
 
-    /** Built on first use, because only floodfills need it. Threads that race build equal sets. */
-    private volatile @Nullable Set<Endpoint> endpoints;
+    /** Built on first use, because only floodfills need it. Threads that race build equal maps. */
+    private volatile @Nullable Map<Endpoint, List<Contact>> contactsByEndpoint;
 
     private FloodfillTable(List<Floodfill> floodfills, List<Floodfill> seniors) {
         this.floodfills = floodfills;
@@ -71,14 +72,19 @@ public final class FloodfillTable {
     }
 
     public boolean hasEndpoint(Endpoint endpoint) {
-        Set<Endpoint> index = endpoints;
+        return !findContacts(endpoint).isEmpty();
+    }
+
+    /** Returns the members at {@code endpoint}. There are two while a new identity has taken over the address of an old one. */
+    public List<Contact> findContacts(Endpoint endpoint) {
+        Map<Endpoint, List<Contact>> index = contactsByEndpoint;
         if (index == null) {
             index = floodfills.stream()
-                    .map(floodfill -> floodfill.contact().endpoint())
-                    .collect(Collectors.toSet());
-            endpoints = index;
+                    .map(Floodfill::contact)
+                    .collect(Collectors.groupingBy(Contact::endpoint, Collectors.toUnmodifiableList()));
+            contactsByEndpoint = index;
         }
-        return index.contains(endpoint);
+        return index.getOrDefault(endpoint, List.of());
     }
 
     /** Returns whether the member at {@code position} is in the oldest third, or among the 8 oldest. */

@@ -53,6 +53,16 @@ public enum RequestType {
         return new ByteWriter().writeU8(code);
     }
 
+    /** Returns whether the type may come through a tunnel. The handlers of all others rely on the sender's own address. */
+    public boolean isRelayable() {
+        return this == LOOKUP || this == STORE || this == PROXY || this == RELAY_SAMPLE;
+    }
+
+    /** Returns whether the type is served only to floodfills, so that its sender must authenticate itself. */
+    public boolean isForFloodfillsOnly() {
+        return this == FLOOD || this == RECONCILE || this == FETCH || this == ATTEST || this == DIAL_BACK_FORWARD;
+    }
+
     public int getCode() {
         return code;
     }

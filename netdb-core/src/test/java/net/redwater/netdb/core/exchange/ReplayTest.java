@@ -2,8 +2,11 @@ package net.redwater.netdb.core.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,12 +113,40 @@ class ReplayTest {
         long[] early = random.longs(1000).toArray();
         assertThat(LongStream.of(early)).allMatch(guard::addFingerprint);
 
-        long admittedCount = random.longs(ReplayGuard.MAX_TOTAL_CAPACITY + 100_000)
-                .filter(guard::addFingerprint)
-                .count();
-
-        assertThat(admittedCount).isGreaterThan(ReplayGuard.MAX_TOTAL_CAPACITY);
+        long admittedCount =
+                random.longs(6_000_000).filter(guard::addFingerprint).count();
+        assertThat(admittedCount).isGreaterThan(5_990_000);
         assertThat(LongStream.of(early)).noneMatch(guard::addFingerprint);
+    }
+
+    @Test
+    void floodFromOneSourceIsRefusedAndOtherSourcesAreAnswered() {
+        Endpoint floodSource = Endpoint.ofIpv4(0x0a7f0001, 1);
+        int floodSeconds = 4;
+        List<Endpoint> answeredSources = new ArrayList<>();
+        network.setHandler(1, query -> answeredSources.add(query.getSource()));
+        for (int millis = 1; millis <= 1000 * floodSeconds; millis++) {
+            for (int count = 0; count < 60; count++) {
+                deliverNewQuery(floodSource);
+            }
+            if (millis % 100 == 0) {
+                deliverNewQuery(Endpoint.ofIpv4(0x0a7e0000 + millis, 1));
+            }
+            network.scheduler.advanceTime(1);
+        }
+
+        assertThat(answeredSources.stream().filter(source -> !source.equals(floodSource)))
+                .hasSize(10 * floodSeconds);
+        assertThat(answeredSources.size())
+                .isBetween(
+                        ReplayGuard.MAX_QUERIES_PER_SECOND * (floodSeconds - 1),
+                        ReplayGuard.MAX_QUERIES_PER_SECOND * (floodSeconds + 1));
+    }
+
+    private void deliverNewQuery(Endpoint source) {
+        QueryDatagram query =
+                sealer.sealRequest(request).getPlan().createQuery(0, ++lastQueryId, 0, AddressTokens.NONE, null);
+        floodfill.exchange().handleDatagram(source, DatagramType.QUERY, query.encode());
     }
 
     private boolean isAnswered(FanOutPlan sealedPlan) {

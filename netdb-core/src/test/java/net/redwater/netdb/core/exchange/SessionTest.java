@@ -38,7 +38,7 @@ class SessionTest {
     }
 
     @Test
-    void onlyTheDirectRequestsOfAFloodfillShareAKeyAndOnlyForTenMinutes() {
+    void onlyTheDirectRequestsOfAFloodfillShareAKey() {
         ExchangeNetwork.Peer floodfill = network.floodfills.get(0);
         for (int count = 0; count < 2; count++) {
             network.sendRelayed(request);
@@ -52,7 +52,8 @@ class SessionTest {
                         .map(datagram -> ByteBuffer.wrap(
                                 QueryDatagram.decode(datagram.bytes()).ephemeralKey()))
                         .distinct())
-                .hasSize(2 + 2 + 1 + 1);
+                .hasSize(2 + 2 + 1)
+                .containsOnlyOnce(ByteBuffer.wrap(floodfill.getContact().encryptionKey()));
     }
 
     @Test

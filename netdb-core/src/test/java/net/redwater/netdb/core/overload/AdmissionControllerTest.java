@@ -70,11 +70,11 @@ class AdmissionControllerTest {
         runWithLag(1000, 2000);
 
         assertThat(loadControl.mayStart(Priority.FIRST_ATTEMPT)).isTrue();
-        assertThat(measureAdmittedFraction(() -> loadControl.submitQuery(RELAY, Priority.UPKEEP, () -> {})))
+        assertThat(measureAdmittedFraction(() -> loadControl.submitQuery(RELAY, Priority.UPKEEP, false, () -> {})))
                 .isBetween(0.001, 0.01);
-        assertThat(loadControl.submitQuery(FLOODFILL, Priority.FIRST_ATTEMPT, () -> {}))
+        assertThat(loadControl.submitQuery(FLOODFILL, Priority.FIRST_ATTEMPT, false, () -> {}))
                 .isFalse();
-        assertThat(loadControl.submitQuery(FLOODFILL, Priority.UPKEEP, () -> {}))
+        assertThat(loadControl.submitQuery(FLOODFILL, Priority.UPKEEP, false, () -> {}))
                 .isTrue();
     }
 
@@ -96,7 +96,8 @@ class AdmissionControllerTest {
         LoadControl stalled = createLoadControl(environment.withStorage(new StalledStorage()));
         stalled.getStorage().put(Storage.Table.RECORDS, new byte[1], new byte[1], Storage.WriteCallback.NONE);
         for (int index = 0; index < 30; index++) {
-            assertThat(stalled.submitQuery(RELAY, Priority.RETRY, () -> {})).isTrue();
+            assertThat(stalled.submitQuery(RELAY, Priority.RETRY, false, () -> {}))
+                    .isTrue();
             network.getScheduler().advanceTime(50);
         }
 

@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.hostile;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public abstract class ForwardingRequest implements IncomingRequest {
     @Override
     public Endpoint getSource() {
         return delegate.getSource();
+    }
+
+    @Override
+    public boolean isSentBy(Contact floodfill) {
+        return delegate.isSentBy(floodfill);
     }
 
     @Override
