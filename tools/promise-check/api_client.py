@@ -40,14 +40,15 @@ class ApiClient:
     token: str
 
     def send_request(
-        self, path: str, body: dict[str, Any] | None = None
+        self, path: str, body: dict[str, Any] | None = None, method: str = ""
     ) -> tuple[int, dict[str, Any]]:
         """Returns the HTTP status (0 after a transport error) and the JSON body."""
         headers = {
             "Authorization": f"Bearer {self.token}",
             "Content-Type": "application/json",
         }
-        method, payload = ("POST", json.dumps(body)) if body else ("GET", None)
+        method = method or ("POST" if body else "GET")
+        payload = json.dumps(body) if body else None
         try:
             with closing(
                 HTTPConnection("127.0.0.1", self.port, REQUEST_TIMEOUT_SECONDS)
@@ -63,8 +64,27 @@ class ApiClient:
             service.key, "/v1/records", {"key": service.private_key, **record}
         )
 
-    def look_up_record(self, service: Service) -> Operation:
-        return self._run_operation(service.key, f"/v1/records/{service.address}", None)
+    def withdraw_record(self, service: Service) -> Operation:
+        body = {"key": service.private_key}
+        withdrawal = self._run_operation(service.key, "/v1/withdrawals", body)
+        withdrawal.is_withdrawal = True
+        return withdrawal
+
+    def register_service(self, service: Service, record: dict[str, Any]) -> Operation:
+        return self._run_operation(
+            service.key, "/v1/services", {"key": service.private_key, **record}
+        )
+
+    def unregister_service(self, service: Service) -> None:
+        """Stops republishing, and leaves the record live."""
+        path = f"/v1/services/{service.address}?withdraw=false"
+        _, reply = self.send_request(path, method="DELETE")
+        if reply["status"] != "UNREGISTERED":
+            raise RuntimeError(f"expected UNREGISTERED, got {reply}")
+
+    def look_up_record(self, service: Service, client_key: str = "") -> Operation:
+        target = f"{service.address}.{client_key}" if client_key else service.address
+        return self._run_operation(service.key, f"/v1/records/{target}", None)
 
     def look_up_router(self, router_key: str) -> Operation:
         return self._run_operation(router_key, f"/v1/records/{router_key}", None)

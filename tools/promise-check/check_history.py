@@ -6,7 +6,8 @@ from collections import Counter
 from pathlib import Path
 
 from history import History, read_history
-from promises import CHECKS
+from privacy import PRIVACY_CHECKS
+from promises import CHECKS, check_retired_key_is_ignored
 
 MAX_PRINTED_VIOLATIONS = 3
 
@@ -15,8 +16,14 @@ def print_verdicts(history: History) -> bool:
     """Returns whether every check has cases and no violation."""
     print("publishes:", dict(Counter(publish.status for publish in history.publishes)))
     print("lookups:", dict(Counter(lookup.status for lookup in history.lookups)))
+    checks = list(CHECKS)
+    if statuses := [each.status for each in history.publishes if each.uses_retired_key]:
+        print("publishes with a retired key:", dict(Counter(statuses)))
+        checks.append(check_retired_key_is_ignored)
+    if history.private_services:
+        checks.extend(PRIVACY_CHECKS)
     passed = True
-    for check in CHECKS:
+    for check in checks:
         verdicts = list(check(history))
         violations = [verdict for verdict in verdicts if not verdict.passed]
         print(f"{check.__name__}: {len(verdicts)} cases, {len(violations)} violations")

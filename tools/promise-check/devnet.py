@@ -26,13 +26,17 @@ FAST_ROTATION_SECONDS = 120
 TIMEOUT_SECONDS = 120
 CLOCK_FILE = "clock-offset"
 CLOCK_CACHE_SECONDS = 1
+PUBLISHER_COUNT = 3
+READER_COUNT = 4
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(
+    condition: Callable[[], bool], description: str, seconds: int = TIMEOUT_SECONDS
+) -> None:
+    deadline = time.monotonic() + seconds
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {TIMEOUT_SECONDS} s for {description}")
+            raise TimeoutError(f"waited {seconds} s for {description}")
         time.sleep(0.1)
 
 
@@ -52,6 +56,8 @@ class NetworkOptions:
     # Longer than promise 3's 60 s, and short enough that records expire during a run.
     service_lifetime: str = "90s"
     rotates_keys: bool = False
+    # Routers without a workload, on which a schedule runs services.
+    host_count: int = 0
 
 
 @dataclass
@@ -76,6 +82,15 @@ class Router:
         temporary_path.write_text(f"{seconds:+d}\n")
         temporary_path.rename(self.data_directory / CLOCK_FILE)
 
+    def verify_clock_offset(self, seconds: int) -> None:
+        """The loader ignores a missing libfaketime, and no clock would then step."""
+        environment = os.environ | self.create_clock_environment()
+        start_time = int(time.time())
+        fake_time = int(subprocess.check_output(["date", "+%s"], env=environment))
+        if not start_time <= fake_time - seconds <= time.time():
+            offset = fake_time - start_time
+            raise RuntimeError(f"expected a clock offset of {seconds} s, got {offset}")
+
     def create_clock_environment(self) -> dict[str, str]:
         """Makes libfaketime offset the system clock, but not the monotonic clock."""
         if not (self.data_directory / CLOCK_FILE).exists():
@@ -93,7 +108,8 @@ class Router:
 class Devnet:
     def __init__(self, directory: Path, jar: Path, options: NetworkOptions) -> None:
         self.routers: list[Router] = []
-        self._directory = directory
+        self.directory = directory
+        self.jar = jar
         self._processes: list[subprocess.Popen[bytes]] = []
         self._environment = os.environ | {
             "NETDB_JAR": str(jar),
@@ -159,11 +175,24 @@ class Devnet:
         router.pidfd = os.pidfd_open(pid)
 
     def create_service(self) -> Service:
-        path = self._directory / f"service-{uuid.uuid4()}.key"
-        address = subprocess.check_output(
-            [LAUNCHER, "keygen", f"--out={path}"], text=True, env=self._environment
-        )
-        return Service(address.strip(), path.read_text())
+        return Service(*self._create_key("keygen"))
+
+    def create_delegation(self, master: Service) -> Service:
+        """Delegations are ordered by whole seconds, so each gets its own."""
+        time.sleep(1)
+        _, key = self._create_key("delegate", f"--key={self.write_key_file(master)}")
+        return Service(master.address, key)
+
+    def create_client_key(self) -> tuple[str, str]:
+        """Returns the public key and the private key."""
+        public_key, private_key = self._create_key("keygen", "--client")
+        return public_key, private_key.strip()
+
+    def write_key_file(self, service: Service) -> Path:
+        path = self.directory / f"{uuid.uuid4()}.key"
+        path.touch(mode=0o600)
+        path.write_text(service.private_key)
+        return path
 
     def stop_routers(self) -> None:
         for router in self.routers:
@@ -174,19 +203,29 @@ class Devnet:
         for process in self._processes:
             process.wait(TIMEOUT_SECONDS)
 
+    def _create_key(self, *arguments: str) -> tuple[str, str]:
+        """Returns the command's output and the contents of its key file."""
+        path = self.directory / f"{uuid.uuid4()}.key"
+        output = subprocess.check_output(
+            [LAUNCHER, *arguments, f"--out={path}"], text=True, env=self._environment
+        )
+        return output.strip(), path.read_text()
+
     def _start_devnet(self) -> Path:
-        manifest = self._directory / "net" / "devnet.json"
+        client_count = PUBLISHER_COUNT + READER_COUNT + self._options.host_count
+        manifest = self.directory / "net" / "devnet.json"
         self._start_process(
             "devnet",
             f"--dir={manifest.parent}",
             f"--floodfills={self._options.floodfill_count}",
+            f"--routers={self._options.floodfill_count + client_count}",
             f"--service-lifetime={self._options.service_lifetime}",
         )
         wait_until(manifest.exists, str(manifest))
         return manifest
 
     def _start_process(self, *arguments: str, **environment: str) -> int:
-        with (self._directory / f"process-{len(self._processes)}.log").open("w") as log:
+        with (self.directory / f"process-{len(self._processes)}.log").open("w") as log:
             process = subprocess.Popen(
                 [LAUNCHER, *arguments],
                 stdin=subprocess.PIPE,

@@ -17,6 +17,8 @@ from record_store import DATABASES, RECORD_DATABASE, RecordEditor
 OUTAGE_SECONDS = 6
 # Exceeds the checker's recovery allowance, so consecutive faults do not overlap.
 GAP_SECONDS = 6
+# Includes the wait for paused sources. check_router_recovers has the promised limit.
+RECOVERY_TIMEOUT_SECONDS = 240
 MIN_BANDWIDTH_KBYTES_PER_SECOND = 16
 
 
@@ -30,6 +32,7 @@ class FaultInjector:
     popular_service: Service
     publishers: list[int]
     readers: list[int]
+    hosts: list[int]
     _is_overlapping: bool = False
     _recoveries: list[Future[None]] = field(default_factory=list)
 
@@ -40,9 +43,9 @@ class FaultInjector:
     def get_closest(self) -> list[int]:
         return self.get_placement(self.popular_service).closest
 
-    def create_backups(self) -> None:
-        for router in self.devnet.routers:
-            router.store.create_backup()
+    def create_backups(self, indexes: list[int] | None = None) -> None:
+        for index in indexes or range(len(self.devnet.routers)):
+            self.devnet.routers[index].store.create_backup()
 
     @contextmanager
     def overlap_faults(self) -> Iterator[None]:
@@ -86,16 +89,37 @@ class FaultInjector:
 
     def step_clocks(self, indexes: list[int], offset: int, seconds: float) -> None:
         """Adds `offset` seconds to clocks of `install_fake_clocks`, for `seconds`."""
+        with self.keep_clocks_stepped(indexes, offset):
+            time.sleep(seconds)
+            for index in indexes:
+                _, status = self.devnet.routers[index].client.send_request("/v1/status")
+                if not any("clock" in problem for problem in status["problems"]):
+                    raise RuntimeError(f"expected a clock problem, got {status}")
+
+    @contextmanager
+    def keep_clocks_stepped(self, indexes: list[int], offset: int) -> Iterator[None]:
         with self._record_faults("clock_step", indexes) as routers:
             for router in routers:
                 router.set_clock_offset(offset)
-            time.sleep(seconds)
             for router in routers:
-                _, status = router.client.send_request("/v1/status")
-                if not any("clock" in problem for problem in status["problems"]):
-                    raise RuntimeError(f"expected a clock problem, got {status}")
+                router.verify_clock_offset(offset)
+            yield
+            for router in routers:
                 router.set_clock_offset(0)
             time.sleep(2 * CLOCK_CACHE_SECONDS)
+
+    def restart_host(self, index: int) -> None:
+        """Waits for the API only, because a standby may have to stay unhealthy."""
+        router = self.devnet.routers[index]
+        fault = Fault(index, "kill_kept", time.time(), math.inf)
+        self.history.faults.append(fault)
+        self._stop_processes([router])
+        self._start_processes([router])
+        wait_until(
+            lambda: router.client.send_request("/health")[0] != 0,
+            f"the API of router {index}",
+        )
+        fault.end_time = time.time()
 
     def forge_records(
         self, indexes: list[int], editor: RecordEditor, seconds: float
@@ -182,7 +206,11 @@ class FaultInjector:
                 fault.problems = reply.get("problems") or fault.problems
             return status == 200
 
-        wait_until(poll_health, f"router {fault.router} to be healthy")
+        wait_until(
+            poll_health,
+            f"router {fault.router} to be healthy",
+            RECOVERY_TIMEOUT_SECONDS,
+        )
 
     def _stop_processes(self, routers: list[Router]) -> None:
         for router in routers:

@@ -3,6 +3,7 @@
 import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import Any
 
 GROUP_SIZE = 8
 
@@ -11,7 +12,8 @@ GROUP_SIZE = 8
 class Operation:
     """One request. `content` is what a publish sent or a lookup received.
 
-    An UNAVAILABLE lookup has the fields of its `last_known` record, if any.
+    An UNAVAILABLE lookup has the fields of its `last_known` record, if any. A key is
+    retired once a later delegation has published, or the master key has withdrawn.
     """
 
     router: int
@@ -24,6 +26,21 @@ class Operation:
     content: str = ""
     confirmed: bool = False
     message: str = ""
+    is_withdrawal: bool = False
+    uses_retired_key: bool = False
+
+
+@dataclass
+class PrivateService:
+    """The calls of one service with authorized clients, which are named by a label."""
+
+    variant: str
+    # The owner's saves by increasing version, each with the clients that it lists.
+    saves: list[tuple[Operation, list[str]]] = field(default_factory=list)
+    lookups: list[tuple[Operation, str]] = field(default_factory=list)
+    # Calls that would admit a client whom the owner has not listed, each with whether
+    # the router was an unhealthy standby at the end of the run.
+    widening_calls: list[tuple[Operation, bool]] = field(default_factory=list)
 
 
 @dataclass
@@ -81,6 +98,7 @@ class History:
     router_keys: list[str] = field(default_factory=list)
     router_lookups: list[Operation] = field(default_factory=list)
     router_records_expire: bool = False
+    private_services: list[PrivateService] = field(default_factory=list)
 
     def find_placements(
         self, key: str, start_time: float, end_time: float
@@ -110,4 +128,13 @@ def read_history(path: Path) -> History:
         document["router_keys"],
         [Operation(**fields) for fields in document["router_lookups"]],
         document["router_records_expire"],
+        [parse_private_service(fields) for fields in document["private_services"]],
     )
+
+
+def parse_private_service(document: dict[str, Any]) -> PrivateService:
+    saves, lookups, widening_calls = (
+        [(Operation(**fields), value) for fields, value in document[name]]
+        for name in ("saves", "lookups", "widening_calls")
+    )
+    return PrivateService(document["variant"], saves, lookups, widening_calls)

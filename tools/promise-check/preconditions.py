@@ -142,11 +142,12 @@ def find_replaced_stores(
 
 
 def find_removal_faults(history: History, time: float) -> list[Fault]:
-    """Returns the faults that have outlasted the removal timeout at `time`."""
+    """Returns the faults in effect at `time` that outlast the removal timeout."""
     return [
         fault
         for fault in history.faults
-        if fault.start_time + REMOVAL_TIMEOUT_SECONDS <= time < fault.end_time
+        if fault.start_time <= time < fault.end_time
+        and fault.end_time - fault.start_time >= REMOVAL_TIMEOUT_SECONDS
     ]
 
 

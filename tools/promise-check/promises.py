@@ -59,6 +59,22 @@ def find_live_save(
     return newest if newest and live_at < newest.expiry_time else None
 
 
+def is_withdrawn(history: History, lookup: Operation, save: Operation) -> bool:
+    """Returns whether `lookup` is NOT_FOUND for a withdrawal no older than `save`."""
+    return lookup.status == "NOT_FOUND" and any(
+        publish.is_withdrawal
+        and publish.key == lookup.key
+        and publish.start_time <= lookup.end_time
+        and publish.version >= save.version
+        for publish in history.publishes
+    )
+
+
+def list_owner_saves(history: History) -> dict[str, list[Operation]]:
+    publishes = [each for each in history.publishes if not each.uses_retired_key]
+    return group_by_key(publishes, "SAVED")
+
+
 def is_quorum(holders: set[int], placement: Placement, confirmed: bool) -> bool:
     """R4 if `confirmed`, else R6."""
     closest_count = len(holders.intersection(placement.closest))
@@ -103,6 +119,7 @@ def check_saved_is_found(history: History) -> Iterator[Verdict]:
         save = find_live_save(visible_saves, lookup.start_time, lookup.end_time)
         if save and is_lookup_covered(history, lookup):
             is_current = lookup.status == "FOUND" and lookup.version >= save.version
+            is_current = is_current or is_withdrawn(history, lookup, save)
             is_timely = lookup.end_time - lookup.start_time <= LOOKUP_DEADLINE_SECONDS
             yield Verdict(is_timely and is_current, (lookup, save))
 
@@ -113,7 +130,10 @@ def check_answer_is_current(history: History) -> Iterator[Verdict]:
     for lookup in history.lookups:
         save = find_live_save(saves[lookup.key], lookup.start_time, lookup.end_time)
         if save and lookup.status in ("FOUND", "NOT_FOUND", "REJECTED"):
-            yield Verdict(lookup.version >= save.version, (lookup, save))
+            yield Verdict(
+                lookup.version >= save.version or is_withdrawn(history, lookup, save),
+                (lookup, save),
+            )
 
 
 def check_router_is_found(history: History) -> Iterator[Verdict]:
@@ -146,6 +166,8 @@ def check_missing_key_is_absent(history: History) -> Iterator[Verdict]:
 def check_publish_is_saved(history: History) -> Iterator[Verdict]:
     """A publish succeeds while under a third of each group are faulty or removed."""
     for publish in history.publishes:
+        if publish.uses_retired_key:
+            continue
         unlisted = find_unlisted_routers(history, publish.start_time)
         end_time = publish.end_time + PUBLISH_HORIZON_SECONDS
         if are_both_groups_available(history, publish, end_time, unlisted):
@@ -162,7 +184,7 @@ def check_call_is_timely(history: History) -> Iterator[Verdict]:
 
 def check_router_recovers(history: History) -> Iterator[Verdict]:
     """R7: a router that returns has caught up within promise 3's 60 s, counted from
-    the return of its sources if enough for a save were removed."""
+    the return of its sources if enough for a save were away for that long."""
     for fault in history.faults:
         removed = find_removal_faults(history, fault.end_time)
         start_time = fault.end_time
@@ -174,7 +196,7 @@ def check_router_recovers(history: History) -> Iterator[Verdict]:
 
 def check_versions_increase(history: History) -> Iterator[Verdict]:
     """R1: a later save has a higher version, also after the publisher lost its disk."""
-    for saves in group_by_key(history.publishes, "SAVED").values():
+    for saves in list_owner_saves(history).values():
         for earlier, later in pairwise(saves):
             yield Verdict(earlier.version < later.version, (earlier, later))
 
@@ -200,6 +222,22 @@ def check_record_is_valid(history: History) -> Iterator[Verdict]:
         yield Verdict(
             is_authentic and lookup.start_time < lookup.expiry_time, (lookup, publish)
         )
+
+
+def check_retired_key_is_ignored(history: History) -> Iterator[Verdict]:
+    """While the owner's record or withdrawal is live, no lookup is FOUND with a record
+    that a retired key has signed."""
+    saves = list_owner_saves(history)
+    retired_contents = defaultdict(set)
+    for publish in history.publishes:
+        if publish.uses_retired_key:
+            retired_contents[publish.key].add(publish.content)
+    for lookup in history.lookups:
+        if contents := retired_contents[lookup.key]:
+            save = find_live_save(saves[lookup.key], lookup.start_time, lookup.end_time)
+            if save:
+                is_accepted = lookup.status == "FOUND" and lookup.content in contents
+                yield Verdict(not is_accepted, (lookup, save))
 
 
 def check_reads_are_monotonic(history: History) -> Iterator[Verdict]:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from devnet import Devnet
+from devnet import PUBLISHER_COUNT, READER_COUNT, Devnet
 from faults import GAP_SECONDS, FaultInjector
 from history import History, write_history
 from packet_filter import initialize_namespace
@@ -22,7 +22,8 @@ PUBLISH_COUNTS = [sys.maxsize] * 8 + list(range(2, 66, 4)) + [0, 0]
 
 def record_run(devnet: Devnet, history: History, seed: int, schedule: Schedule) -> None:
     clients = [router for router in devnet.routers if not router.is_floodfill]
-    publishers, readers = clients[:3], [router.client for router in clients[3:]]
+    publishers, others = clients[:PUBLISHER_COUNT], clients[PUBLISHER_COUNT:]
+    readers = [router.client for router in others[:READER_COUNT]]
     history.router_keys = [router.key for router in devnet.routers]
     workload = Workload(history)
     with ThreadPoolExecutor(
@@ -61,6 +62,7 @@ def record_run(devnet: Devnet, history: History, seed: int, schedule: Schedule) 
                 services[0],
                 [router.client.router for router in publishers],
                 [client.router for client in readers],
+                [router.client.router for router in others[READER_COUNT:]],
             )
             time.sleep(GAP_SECONDS)
             injector.create_backups()

@@ -6,15 +6,20 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Callable
 
+from clock_schedules import (
+    run_clocks_cut_off,
+    run_clocks_disputed,
+    run_clocks_paused,
+    run_clocks_with_reader,
+)
 from devnet import NetworkOptions
 from faults import FaultInjector
 from forgeries import alter_bodies, raise_versions, swap_owners
+from key_schedules import run_retired_key, run_stolen_keys
 from packet_filter import drop_datagrams, match_random
-from record_store import RECORD_DATABASE
-from target_service import TargetService
-
-# Two lookup timeouts.
-READ_SECONDS = 20
+from privacy_schedule import HOST_COUNT, run_private_services
+from record_store import DATABASES, RECORD_DATABASE
+from target_service import READ_SECONDS, TargetService
 
 
 def run_kills(injector: FaultInjector, random: Random) -> None:
@@ -69,7 +74,7 @@ def run_lost_disks(injector: FaultInjector, random: Random) -> None:
         target.save_version()
         injector.create_backups()
         target.save_version()
-        # A backup that is only a few seconds old is documented as undetectable.
+        # `run_rollbacks` restores a backup that is under a second old.
         time.sleep(10)
         restarted = random.sample(target.placement.closest, 6)
         paused = list(target.placement.replicas - set(restarted))
@@ -81,9 +86,31 @@ def run_lost_disks(injector: FaultInjector, random: Random) -> None:
             time.sleep(READ_SECONDS)
 
 
+def run_rollbacks(injector: FaultInjector, random: Random) -> None:
+    for databases in ((RECORD_DATABASE,), DATABASES):
+        # With 2 witnesses, the restored replicas can confirm an answer by themselves.
+        target = TargetService(
+            injector, lambda placement: placement.seniors[1] in placement.closest
+        )
+        witnesses = target.placement.seniors[:2]
+        others = [index for index in target.placement.closest if index not in witnesses]
+        restored = witnesses + random.sample(others, 4)
+        paused = list(target.placement.replicas - set(restored))
+        target.save_version()
+        time.sleep(2)
+        injector.create_backups(restored)
+        target.save_version()
+        with ExitStack() as readers:
+            with injector.overlap_faults(), injector.keep_paused(paused):
+                injector.kill_routers(restored, "old", databases)
+                readers.enter_context(target.run_readers())
+                time.sleep(READ_SECONDS + 5)
+            time.sleep(READ_SECONDS)
+
+
 def run_removed_replicas(injector: FaultInjector, random: Random) -> None:
     # Nothing is removed while a third of the 40 floodfills are silent (R15).
-    target = TargetService(injector, max_replica_count=13)
+    target = TargetService(injector, lambda placement: len(placement.replicas) <= 13)
     target.save_version()
     replicas = target.placement.replicas
     successors = [index for index in target.placement.ranking if index not in replicas]
@@ -135,6 +162,9 @@ class Schedule:
     reader_thread_count: int = 16
 
 
+# Targets stay live throughout.
+LONG_LIFETIME = NetworkOptions(service_lifetime="11m")
+
 SCHEDULES = {
     "removed-replicas": Schedule(run_removed_replicas, NetworkOptions(40, "11m")),
     "lost-disks": Schedule(run_lost_disks, NetworkOptions(24)),
@@ -146,4 +176,14 @@ SCHEDULES = {
     "removal": Schedule(run_removal, NetworkOptions(rotates_keys=True)),
     "overload": Schedule(run_overload, reader_thread_count=256),
     "forgeries": Schedule(run_forgeries),
+    "clocks-paused": Schedule(run_clocks_paused, LONG_LIFETIME, 4),
+    "clocks-cut-off": Schedule(run_clocks_cut_off, LONG_LIFETIME, 4),
+    "clocks-disputed": Schedule(run_clocks_disputed, LONG_LIFETIME, 4),
+    "clocks-with-reader": Schedule(run_clocks_with_reader, LONG_LIFETIME, 4),
+    "rollbacks": Schedule(run_rollbacks, NetworkOptions(24, "11m"), 4),
+    "retired-key": Schedule(run_retired_key, NetworkOptions(10, "11m"), 4),
+    "stolen-keys": Schedule(run_stolen_keys, NetworkOptions(rotates_keys=True), 4),
+    "private-services": Schedule(
+        run_private_services, NetworkOptions(host_count=HOST_COUNT), 4
+    ),
 }

@@ -6,17 +6,29 @@ A republish would mask a lost record, and a reader's version memory a stale answ
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import count
-from typing import Iterator
+from typing import Callable, Iterator
 
+from api_client import Service
 from faults import FaultInjector
+from history import Operation, Placement
 from workload import Workload
 
-MAX_PUBLISH_COUNT = 3
 THREADS_PER_READER = 4
+# Two lookup timeouts.
+READ_SECONDS = 20
+
+
+def require_saved(publish: Operation) -> None:
+    if publish.status != "SAVED":
+        raise RuntimeError(f"expected SAVED, got {publish}")
 
 
 class TargetService:
-    def __init__(self, injector: FaultInjector, max_replica_count: int = 16) -> None:
+    def __init__(
+        self,
+        injector: FaultInjector,
+        is_suitable: Callable[[Placement], bool] = lambda _: True,
+    ) -> None:
         self._routers = injector.devnet.routers
         self._injector = injector
         self._workload = Workload(injector.history)
@@ -26,31 +38,50 @@ class TargetService:
             self._service = injector.devnet.create_service()
             key_space.add_placements(injector.history, self._service.key)
             self.placement = injector.get_placement(self._service)
-            if len(self.placement.replicas) <= max_replica_count:
+            if is_suitable(self.placement):
                 break
 
-    def save_version(self) -> None:
-        publisher = self._routers[self._injector.publishers[0]]
-        for _ in range(MAX_PUBLISH_COUNT):
-            publish = self._workload.publish_version(
-                publisher, self._service, next(self._sequences)
-            )
-            if publish.status == "SAVED":
-                return
-        raise RuntimeError(f"expected SAVED, got {publish}")
+    def create_delegation(self) -> Service:
+        return self._injector.devnet.create_delegation(self._service)
+
+    def save_version(self, delegation: Service | None = None, host: int = 0) -> None:
+        """`host` is an index into the publishers."""
+        require_saved(self._publish_version(delegation or self._service, host))
+
+    def save_withdrawal(self, host: int) -> None:
+        client = self._routers[self._injector.publishers[host]].client
+        withdrawal = client.withdraw_record(self._service)
+        self._injector.history.publishes.append(withdrawal)
+        require_saved(withdrawal)
+
+    def publish_with_retired_key(self, delegation: Service, host: int) -> None:
+        self._publish_version(delegation, host).uses_retired_key = True
+
+    def look_up_on_each_reader(self) -> list[Operation]:
+        lookups = [
+            self._routers[index].client.look_up_record(self._service)
+            for index in self._injector.readers
+        ]
+        self._injector.history.lookups.extend(lookups)
+        return lookups
 
     @contextmanager
-    def run_readers(self) -> Iterator[None]:
-        indexes = self._injector.readers * THREADS_PER_READER
+    def run_readers(self, readers: list[int] | None = None) -> Iterator[None]:
+        indexes = (readers or self._injector.readers) * THREADS_PER_READER
         clients = [self._routers[index].client for index in indexes]
+        workload = Workload(self._injector.history)
         with ThreadPoolExecutor(len(clients)) as pool:
             futures = [
-                pool.submit(self._workload.run_reader, client, [self._service], "")
+                pool.submit(workload.run_reader, client, [self._service], "")
                 for client in clients
             ]
             try:
                 yield
             finally:
-                self._workload.stop.set()
+                workload.stop.set()
             for future in futures:
                 future.result()
+
+    def _publish_version(self, service: Service, host: int) -> Operation:
+        publisher = self._routers[self._injector.publishers[host]]
+        return self._workload.publish_version(publisher, service, next(self._sequences))

@@ -198,9 +198,65 @@ class PromisesTest(unittest.TestCase):
         successor.recovery_seconds = 156
         self.assert_failed_checks(promises.check_router_recovers)
 
+    def test_empty_replica_must_recover_after_its_sources_return(self) -> None:
+        replica = Fault(7, "kill_empty", 100, 110, recovery_seconds=150)
+        self.history.faults = [Fault(index, "pause", 100, 200) for index in range(4)]
+        self.history.faults.append(replica)
+        self.assert_failed_checks()
+        replica.recovery_seconds = 151
+        self.assert_failed_checks(promises.check_router_recovers)
+
     def test_save_of_cut_off_publisher_must_spread_after_partition(self) -> None:
         self.history.snapshots = [create_snapshot(70, 5)]
         self.history.faults = [Fault(8, "partition", 2, 66)]
         self.assert_failed_checks()
         self.history.faults[0].end_time = 64
         self.assert_failed_checks(promises.check_version_is_replaced)
+
+    def add_withdrawal(self) -> None:
+        self.history.publishes.append(
+            Operation(8, "key", 4, 5, "SAVED", 3, 94, is_withdrawal=True)
+        )
+        self.history.snapshots = []
+
+    def test_record_is_found_after_withdrawal_fails(self) -> None:
+        self.add_withdrawal()
+        self.assert_failed_checks(
+            promises.check_saved_is_found, promises.check_answer_is_current
+        )
+
+    def test_withdrawal_excuses_not_found_until_the_next_save(self) -> None:
+        self.add_withdrawal()
+        self.history.lookups = [Operation(9, "key", 10, 11, "NOT_FOUND")]
+        self.assert_failed_checks()
+        self.history.publishes.append(Operation(8, "key", 6, 7, "SAVED", 4, 96, "last"))
+        self.assert_failed_checks(
+            promises.check_saved_is_found, promises.check_answer_is_current
+        )
+
+    def test_retired_key_that_undoes_withdrawal_fails(self) -> None:
+        self.add_withdrawal()
+        publish = Operation(8, "key", 6, 7, "SAVED", 4, 96, "stolen")
+        self.history.publishes.append(replace(publish, uses_retired_key=True))
+        self.history.lookups = [
+            replace(publish, start_time=10, end_time=11, status="FOUND"),
+            Operation(9, "key", 10, 11, "NOT_FOUND"),
+        ]
+        verdicts = promises.check_retired_key_is_ignored(self.history)
+        self.assertEqual([False, True], [verdict.passed for verdict in verdicts])
+
+    def test_only_a_retired_key_may_be_rejected(self) -> None:
+        publish = Operation(8, "key", 4, 5, "REJECTED", uses_retired_key=True)
+        self.history.publishes.append(publish)
+        self.assert_failed_checks()
+        publish.uses_retired_key = False
+        self.assert_failed_checks(promises.check_publish_is_saved)
+
+    def test_retired_key_after_expiry_fails_only_for_an_earlier_reader(self) -> None:
+        publish = Operation(8, "key", 95, 96, "SAVED", 1, 185, "stolen")
+        self.history.publishes.append(replace(publish, uses_retired_key=True))
+        lookup = Operation(10, "key", 97, 98, "FOUND", 1, 185, "stolen")
+        self.history.lookups.append(lookup)
+        self.assert_failed_checks()
+        lookup.router = self.lookup.router
+        self.assert_failed_checks(promises.check_reads_are_monotonic)

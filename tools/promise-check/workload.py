@@ -4,6 +4,7 @@ import random
 import time
 from dataclasses import dataclass, field
 from threading import Event
+from typing import Any
 
 from api_client import ApiClient, Service
 from devnet import Router
@@ -14,6 +15,13 @@ LOOKUP_INTERVAL_SECONDS = 0.05
 SNAPSHOT_INTERVAL_SECONDS = 0.5
 
 
+def create_record(router: Router, service: Service, sequence: int) -> dict[str, Any]:
+    return {
+        "entry_points": [{"gateway": router.key, "tunnel_id": sequence}],
+        "options": {"id": f"{service.key[:8]}-{sequence}"},
+    }
+
+
 @dataclass
 class Workload:
     history: History
@@ -22,10 +30,7 @@ class Workload:
     def publish_version(
         self, router: Router, service: Service, sequence: int
     ) -> Operation:
-        record = {
-            "entry_points": [{"gateway": router.key, "tunnel_id": sequence}],
-            "options": {"id": f"{service.key[:8]}-{sequence}"},
-        }
+        record = create_record(router, service, sequence)
         publish = router.client.publish_record(service, record)
         self.history.publishes.append(publish)
         return publish
