@@ -7,12 +7,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.testbed.exploration.FailureClass;
 import net.redwater.netdb.testbed.exploration.FaultPattern;
 import net.redwater.netdb.testbed.exploration.ScenarioExplorer;
 import net.redwater.netdb.testbed.exploration.ScenarioGenerator;
@@ -51,10 +54,14 @@ final class ScenarioExploreCommand implements Callable<Integer> {
     private ThreadCountOption threads;
 
     @Mixin
+    private AssertionsOption assertions;
+
+    @Mixin
     private Output output;
 
     @Override
     public Integer call() {
+        assertions.enableAssertions();
         if (count < 1) {
             throw new IllegalArgumentException("--count is " + count + ", expected at least 1");
         }
@@ -65,8 +72,16 @@ final class ScenarioExploreCommand implements Callable<Integer> {
         List<SeedFailure> failures =
                 ScenarioExplorer.exploreSeeds(seeds, threads.getThreadCount(), this::handleCompletion);
         ObjectMapper mapper = new ObjectMapper();
-        ObjectNode document =
-                mapper.createObjectNode().put("first_seed", firstSeed).put("count", count);
+        ObjectNode document = mapper.createObjectNode()
+                .put("first_seed", firstSeed)
+                .put("count", count)
+                .put("assertions", RouterNode.class.desiredAssertionStatus());
+        ObjectNode seedCounts = document.putObject("seed_counts");
+        for (FailureClass failureClass : FailureClass.values()) {
+            seedCounts.put(
+                    formatName(failureClass),
+                    selectFailures(failures, failureClass).size());
+        }
         output.printResult(document.set("failures", mapper.valueToTree(failures)), formatSummary(failures));
         return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }
@@ -92,23 +107,27 @@ final class ScenarioExploreCommand implements Callable<Integer> {
     }
 
     private String formatSummary(List<SeedFailure> failures) {
-        Map<String, Map<FaultPattern, Integer>> seedCountsByKind = new TreeMap<>();
-        for (SeedFailure failure : failures) {
-            for (String kind : failure.counts().keySet()) {
-                seedCountsByKind
-                        .computeIfAbsent(kind, unused -> new TreeMap<>())
-                        .merge(failure.pattern(), 1, Integer::sum);
-            }
-        }
         StringBuilder summary = new StringBuilder(failures.size() + " of " + count + " scenarios failed");
         if (!failures.isEmpty()) {
             summary.append("; their files are in ").append(outputDirectory);
         }
-        seedCountsByKind.forEach((kind, seedCounts) -> summary.append("\n  %s: %d seeds %s"
-                .formatted(
-                        kind,
-                        seedCounts.values().stream().mapToInt(Integer::intValue).sum(),
-                        seedCounts)));
+        for (FailureClass failureClass : FailureClass.values()) {
+            List<SeedFailure> selected = selectFailures(failures, failureClass);
+            Map<FaultPattern, Integer> seedCounts = new TreeMap<>();
+            selected.forEach(failure -> seedCounts.merge(failure.pattern(), 1, Integer::sum));
+            summary.append("\n  %s: %d seeds%s"
+                    .formatted(formatName(failureClass), selected.size(), selected.isEmpty() ? "" : " " + seedCounts));
+        }
         return summary.toString();
+    }
+
+    private static List<SeedFailure> selectFailures(List<SeedFailure> failures, FailureClass failureClass) {
+        return failures.stream()
+                .filter(failure -> failure.classes().contains(failureClass))
+                .toList();
+    }
+
+    private static String formatName(FailureClass failureClass) {
+        return failureClass.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -21,6 +21,9 @@ final class ScenarioSimulateCommand implements Callable<Integer> {
     @Mixin
     private ThreadCountOption threads;
 
+    @Mixin
+    private AssertionsOption assertions;
+
     @Option(names = "--real-crypto", description = "Use the production cryptography instead of the fast stand-in.")
     private boolean realCrypto;
 
@@ -41,6 +44,7 @@ final class ScenarioSimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        assertions.enableAssertions();
         Scenario scenario = scenarioOptions.readScenario();
         SimulationOptions options = new SimulationOptions(
                 threads.getThreadCount(), realCrypto, new ProcessorModel(hostCount, datagramMicros));

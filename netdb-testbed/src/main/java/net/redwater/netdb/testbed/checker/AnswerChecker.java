@@ -3,11 +3,12 @@ package net.redwater.netdb.testbed.checker;
 import java.util.List;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.plan.ServiceKeys;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
 
-/** Checks that no lookup gives a wrong answer, whatever has crashed, paused or been cut off, the reader included. */
+/** Checks that no operation gives a wrong answer, whatever has crashed, paused or been cut off, the reader included. */
 final class AnswerChecker {
     /** The fewest disks on which a record is saved (R6). */
     private static final int MIN_SAVE_COUNT = 3;
@@ -27,41 +28,56 @@ final class AnswerChecker {
     }
 
     void checkLookup(Operation lookup, KeyHistory key) {
-        if (lookup.outcome().isFailure() && lookup.outcome() != Outcome.REJECTED) {
+        if (!lookup.isAnswer()) {
             return;
         }
         Operation save = key.retainIfLive(
                 key.findNewestSave(lookup.startMicros() - allowanceMicros), lookup, truth.getClockBounds());
-        if (save == null) {
+        if (save != null) {
+            checkAnswer(lookup, save, key);
+        }
+    }
+
+    /** SAVED is a wrong answer to a retired key while the record of a later delegation is live (R1). */
+    void checkPublish(Operation publish, KeyHistory key) {
+        if (publish.outcome().isFailure()) {
             return;
         }
-        Period period = new Period(save.startMicros() - allowanceMicros, lookup.endMicros() + allowanceMicros);
-        List<ReplicaSet> replicaSets = key.getReplicaSets(lookup);
+        Operation save = key.retainIfLive(
+                key.findNewestSave(publish.startMicros() - allowanceMicros), publish, truth.getClockBounds());
+        if (save != null && ServiceKeys.isLaterDelegation(save.version(), publish.version())) {
+            checkAnswer(publish, save, key);
+        }
+    }
+
+    private void checkAnswer(Operation operation, Operation save, KeyHistory key) {
+        Period period = new Period(save.startMicros() - allowanceMicros, operation.endMicros() + allowanceMicros);
+        List<ReplicaSet> replicaSets = key.getReplicaSets(operation);
         if (replicaSets.stream()
                 .flatMap(replicas -> replicas.streamMembers(period.untilMicros()))
                 .anyMatch(replica -> replica.isHostile(period.fromMicros(), period.untilMicros()))) {
             return;
         }
         report.incrementCount(CheckCount.ANSWERS);
-        if (lookup.version() >= save.version()) {
+        if (operation.version() >= save.version()) {
             return;
         }
-        if (lookup.outcome() != Outcome.REJECTED
+        if (operation.outcome() != Outcome.REJECTED
                 && replicaSets.stream()
-                        .anyMatch(replicas -> isDestroyed(save, replicas, period, lookup)
-                                || (hasUndetectableRollback(replicas, period)
-                                        && !isStillSaved(save, replicas, period, lookup)))) {
+                        .anyMatch(replicas -> isDestroyed(save, replicas, period, operation)
+                                || (hasUndetectableRollback(save, replicas, period)
+                                        && !isStillSaved(save, replicas, period, operation)))) {
             report.incrementCount(CheckCount.ANSWERS_AFTER_DATA_LOSS);
         } else {
-            String problem = lookup.isFound()
+            String problem = operation.isFound()
                     ? "stale record"
-                    : "false " + lookup.outcome().getStatus();
-            findings.addOperation(FindingKind.WRONG_ANSWER, problem, lookup, save);
+                    : "false " + operation.outcome().getStatus();
+            findings.addOperation(FindingKind.WRONG_ANSWER, problem, operation, save);
         }
     }
 
     /** Returns whether enough disks for a save are gone, and no remaining replica is known to hold the record. */
-    private boolean isDestroyed(Operation save, ReplicaSet replicas, Period period, Operation lookup) {
+    private boolean isDestroyed(Operation save, ReplicaSet replicas, Period period, Operation operation) {
         long endMicros = period.untilMicros();
         long lostCount = replicas.streamMembers(endMicros)
                 .filter(replica -> isDiskGone(replica, period.fromMicros(), endMicros))
@@ -69,18 +85,23 @@ final class AnswerChecker {
                 .distinct()
                 .count();
         return lostCount >= MIN_SAVE_COUNT
-                && replicas.streamMembers(endMicros).noneMatch(replica -> isHolder(replica, save, replicas, lookup));
+                && replicas.streamMembers(endMicros).noneMatch(replica -> isHolder(replica, save, replicas, operation));
     }
 
     /** Returns whether two thirds of each group hold the record, so that every read quorum includes a holder (R6). */
-    private boolean isStillSaved(Operation save, ReplicaSet replicas, Period period, Operation lookup) {
+    private boolean isStillSaved(Operation save, ReplicaSet replicas, Period period, Operation operation) {
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(
-                replica -> !isHolder(replica, save, replicas, lookup), period.fromMicros(), period.untilMicros()));
+                replica -> !isHolder(replica, save, replicas, operation), period.fromMicros(), period.untilMicros()));
     }
 
-    private boolean isHolder(RouterTimeline replica, Operation save, ReplicaSet replicas, Operation lookup) {
-        return !isDiskGone(replica, lookup.startMicros(), lookup.endMicros() + allowanceMicros)
-                && snapshots.getVersion(replica.index(), replicas.closest().position(), lookup.startMicros())
+    private boolean isHolder(RouterTimeline replica, Operation save, ReplicaSet replicas, Operation operation) {
+        return isHolder(
+                replica, save, replicas, new Period(operation.startMicros(), operation.endMicros() + allowanceMicros));
+    }
+
+    private boolean isHolder(RouterTimeline replica, Operation save, ReplicaSet replicas, Period period) {
+        return !isDiskGone(replica, period.fromMicros(), period.untilMicros())
+                && snapshots.getVersion(replica.index(), replicas.closest().position(), period.fromMicros())
                         >= save.version();
     }
 
@@ -89,12 +110,20 @@ final class AnswerChecker {
         return replica.hasFault(fault -> fault.kind().replacesDisk() && fault.overlaps(startMicros, endMicros));
     }
 
-    /** An old disk looks like a kept one, except to floodfills that remember its later state. */
-    private boolean hasUndetectableRollback(ReplicaSet replicas, Period period) {
+    /** An old disk looks like a kept one, except to floodfills that remember its later state or hold the record. */
+    private boolean hasUndetectableRollback(Operation save, ReplicaSet replicas, Period period) {
         return replicas.streamMembers(period.untilMicros())
                 .anyMatch(replica -> replica.hasFault(fault -> fault.kind() == FaultInterval.Kind.ROLLBACK
                         && fault.losesDisk(period.fromMicros(), period.untilMicros())
-                        && !hasObservers(fault)));
+                        && !hasObservers(fault)
+                        && !hasHolderInEveryCatchUp(save, replicas, fault.untilMicros())));
+    }
+
+    /** A restarted replica copies from all but fewer than a third of each group, so it cannot miss a third of one (R7). */
+    private boolean hasHolderInEveryCatchUp(Operation save, ReplicaSet replicas, long restartMicros) {
+        Period catchUp = new Period(restartMicros, restartMicros + FaultInterval.RECOVERY_MICROS);
+        return !replicas.holdsInBothGroups(
+                group -> group.isBelowOneThird(replica -> isHolder(replica, save, replicas, catchUp), restartMicros));
     }
 
     /** Returns whether a third of the floodfills ran without a fault from the crash until 5 s after the restart. */

@@ -3,6 +3,8 @@ package net.redwater.netdb.testbed.checker;
 import java.util.List;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.plan.ServiceKeys;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
@@ -45,7 +47,8 @@ final class AvailabilityChecker {
     void checkPublish(Operation publish, OverloadModel overload) {
         if (publish.key().kind() != KeyId.Kind.SERVICE
                 || !publish.outcome().isFailure()
-                || !truth.isConnected(publish)) {
+                || !truth.isConnected(publish)
+                || isRetiredKeyRejection(publish)) {
             return;
         }
         ClockBounds clocks = truth.getClockBounds();
@@ -62,6 +65,15 @@ final class AvailabilityChecker {
                 && replicaSets.stream().allMatch(replicas -> canSave(replicas, publish));
         findings.addOperation(
                 promised ? FindingKind.PUBLISH_AVAILABILITY : FindingKind.FAILED_PUBLISH, "no save", publish, null);
+    }
+
+    /** A key has to be rejected once a later delegation has published (R1). */
+    private boolean isRetiredKeyRejection(Operation publish) {
+        return publish.outcome() == Outcome.REJECTED
+                && truth.getKeyHistory(publish.key())
+                        .streamPublishes()
+                        .anyMatch(other -> ServiceKeys.isLaterDelegation(other.version(), publish.version())
+                                && other.startMicros() <= publish.endMicros() + allowanceMicros);
     }
 
     private boolean isExpiryAmbiguous(Operation lookup, KeyHistory key) {

@@ -21,6 +21,11 @@ record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifet
         return lookup.endMicros() / 1000 + offsetMillis;
     }
 
+    /** Returns the latest expiry of a record that a floodfill may have deleted. A clock that steps forward deletes nothing (R9). */
+    long getDeletionCutoffMillis(long timeMicros, long wallTimeMillis) {
+        return Math.min(wallTimeMillis, timeMicros / 1000 + usualErrorMillis + 1);
+    }
+
     /** Returns the earliest expiry of a record that {@code lookup} may return. */
     long getMinExpiryMillis(Operation lookup) {
         return lookup.endMicros() / 1000 + Math.max(lookup.clockOffsetMillis(), -maxErrorMillis);

@@ -59,6 +59,9 @@ final class FreshnessChecker {
 
     private void checkLiveKeyLookup(Operation lookup, Operation save, boolean promised) {
         report.incrementCount(promised ? CheckCount.PROMISE_1_LOOKUPS : CheckCount.OUTSIDE_PRECONDITION_LOOKUPS);
+        if (promised && lookup.isAnswer() && lookup.version() < save.version()) {
+            report.incrementCount(CheckCount.PROMISE_1_WRONG_ANSWERS);
+        }
         if (isStale(lookup, save)) {
             findings.addOperation(
                     promised ? FindingKind.PROMISE_1 : FindingKind.STALE_LOOKUP, "stale record", lookup, save);

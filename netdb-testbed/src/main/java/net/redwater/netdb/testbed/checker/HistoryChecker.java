@@ -68,7 +68,7 @@ public final class HistoryChecker {
             int routerIndex = recorder.getRouterIndex();
             IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex, history.isImported());
             recorder.forEachLookup(lookup -> checkLookup(lookup, integrity, answers, overload));
-            recorder.forEachPublish(publish -> checkPublish(publish, overload));
+            recorder.forEachPublish(publish -> checkPublish(publish, answers, overload));
             recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, snapshots, report, routerIndex));
             recorder.getLeaks().forEach(leak -> findings.addLeak(routerIndex, leak));
         }
@@ -93,11 +93,12 @@ public final class HistoryChecker {
         statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded));
     }
 
-    private void checkPublish(Operation publish, OverloadModel overload) {
+    private void checkPublish(Operation publish, AnswerChecker answers, OverloadModel overload) {
         if (publish.outcome() == Outcome.ABANDONED) {
             return;
         }
         statistics.addPublish(publish);
+        answers.checkPublish(publish, truth.getKeyHistory(publish.key()));
         availability.checkPublish(publish, overload);
     }
 }

@@ -60,9 +60,10 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
                 versionsByPosition.getOrDefault(neighborhood.position(), 0L),
                 timeMicros,
                 wallTimeMillis);
+        long cutoffMillis = truth.getClockBounds().getDeletionCutoffMillis(timeMicros, wallTimeMillis);
         acknowledgmentsByPosition
                 .values()
-                .removeIf(acknowledgment -> acknowledgment.publish().expiresAtMillis() <= wallTimeMillis
+                .removeIf(acknowledgment -> acknowledgment.publish().expiresAtMillis() <= cutoffMillis
                         || !replica.isTrustworthy(acknowledgment.timeMicros(), timeMicros));
         for (Acknowledgment acknowledgment : acknowledgmentsByPosition.values()) {
             checkDurability(acknowledgment, snapshot.apply(acknowledgment.neighborhood()));

@@ -1,7 +1,9 @@
 package net.redwater.netdb.testbed.driver;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.testbed.plan.Fault;
@@ -77,9 +79,7 @@ final class RouterAgent {
             host.scheduleAt(host.getTimeMicros() + TIMELINE_POLL_INTERVAL_MICROS, () -> pollTimeline(beginMillis));
             return;
         }
-        if (timeline.toMicros(beginMillis) < timeline.getWarmupStartMicros()) {
-            host.scheduleAt(timeline.getWarmupStartMicros(), this::createBackups);
-        }
+        scheduleBackups(timeline, beginMillis);
         LongStream.concat(
                         Arrays.stream(context.plan.getTransitionTimes(planned.index())),
                         context.plan.getAgedSybils().keySet().stream().mapToLong(Long::longValue))
@@ -94,6 +94,9 @@ final class RouterAgent {
             host.scheduleAt(timeline.getRunEndMicros() - FINAL_SNAPSHOT_LEAD_MICROS, this::recordSnapshot);
         }
         services.forEach(service -> service.applyTimeline(timeline));
+        context.plan
+                .getRetiredKeyUses(planned.index())
+                .forEach(use -> new RetiredKeyAgent(context, router, use, timeline).start());
         new LookupGenerator(context, planned, router, timeline).scheduleNextLookup();
     }
 
@@ -117,13 +120,19 @@ final class RouterAgent {
     }
 
     /** Prepares each disk that a crash with {@code disk = "old"} will switch to. */
-    private void createBackups() {
-        faults.stream()
-                .filter(fault -> fault.disk() == DiskState.OLD)
-                .mapToInt(fault -> FaultState.compute(faults, fault.interval().fromMillis())
-                        .diskIndex())
-                .distinct()
-                .forEach(diskIndex -> host.copyDisk(0, diskIndex));
+    private void scheduleBackups(RunTimeline timeline, long beginMillis) {
+        Set<Integer> targetDiskIndexes = new HashSet<>();
+        for (Fault fault : faults) {
+            long backupMillis =
+                    Math.max(fault.backupMillis(), -timeline.scenario().warmupMillis());
+            int targetDiskIndex =
+                    FaultState.compute(faults, fault.interval().fromMillis()).diskIndex();
+            if (fault.disk() == DiskState.OLD && backupMillis > beginMillis && targetDiskIndexes.add(targetDiskIndex)) {
+                int sourceDiskIndex =
+                        FaultState.compute(faults, backupMillis - 1).diskIndex();
+                host.scheduleAt(timeline.toMicros(backupMillis), () -> host.copyDisk(sourceDiskIndex, targetDiskIndex));
+            }
+        }
     }
 
     private void scheduleSnapshots(long timeMicros) {

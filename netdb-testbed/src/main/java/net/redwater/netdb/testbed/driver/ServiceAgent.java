@@ -39,6 +39,7 @@ final class ServiceAgent {
     private Cancellable retryTimer = Cancellable.NONE;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private int attemptCount;
+    private int delegateEventCount;
     private boolean savedOnce;
 
     /** Whether a publish became due while the router was down or paused. */
@@ -66,7 +67,7 @@ final class ServiceAgent {
         });
     }
 
-    /** Takes the load and retire events into account, whose true times were unknown until now. */
+    /** Takes the load, retire and delegate events into account, whose true times were unknown until now. */
     void applyTimeline(RunTimeline newTimeline) {
         timeline = newTimeline;
         long nowMicros = host.getTimeMicros();
@@ -79,6 +80,12 @@ final class ServiceAgent {
             long endMicros = newTimeline.toMicros(retirement.untilMillis());
             if (endMicros > nowMicros) {
                 host.scheduleAt(endMicros, () -> publishRecord(endMicros));
+            }
+        }
+        for (long millis : context.plan.getServiceKeys().getDelegateTimes(serviceIndex)) {
+            long timeMicros = newTimeline.toMicros(millis);
+            if (timeMicros >= nowMicros) {
+                host.scheduleAt(timeMicros, () -> publishRecord(timeMicros));
             }
         }
     }
@@ -157,12 +164,25 @@ final class ServiceAgent {
                 && context.plan.getRetirements(serviceIndex).stream().noneMatch(interval -> interval.contains(millis));
     }
 
+    /** Returns the publisher of {@code instance} for the service's current key. */
     private Publisher getPublisher(RouterMachine.Instance instance) {
-        if (publisher == null || !instance.equals(publisherInstance)) {
-            publisherInstance = instance;
-            publisher = instance.node()
-                    .createPublisher(context.plan.getServiceKeys().deriveHostKey(serviceIndex));
+        ServiceKeys keys = context.plan.getServiceKeys();
+        int eventCount = timeline == null
+                ? 0
+                : keys.countDelegateEvents(serviceIndex, timeline.toScenarioMillis(host.getTimeMicros()));
+        if (publisher != null && instance.equals(publisherInstance)) {
+            if (eventCount == delegateEventCount) {
+                return publisher;
+            }
+            publisher.close();
         }
+        publisherInstance = instance;
+        delegateEventCount = eventCount;
+        publisher = instance.node()
+                .createPublisher(
+                        timeline == null
+                                ? keys.deriveHostKey(serviceIndex)
+                                : keys.deriveHostKey(serviceIndex, eventCount, timeline.measuredStartMicros()));
         return publisher;
     }
 

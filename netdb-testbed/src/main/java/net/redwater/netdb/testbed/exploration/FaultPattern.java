@@ -1,6 +1,8 @@
 package net.redwater.netdb.testbed.exploration;
 
-/** The main fault sequence of a generated scenario. Blocks of 16 seeds alternate between the first 8 patterns and the last 8. */
+import java.util.List;
+
+/** The main fault sequence of a generated scenario. Each block of 32 seeds draws the patterns in a fixed order. */
 public enum FaultPattern {
     /** Short faults of every kind, on at most two floodfills at a time. */
     MOVING_FAULTS,
@@ -33,14 +35,34 @@ public enum FaultPattern {
     /** A surge of lookups and publishes meets thin uplinks. */
     UPLINK_SURGE,
     /** A surge of lookups and publishes meets slow processors. */
-    PROCESSOR_SURGE;
+    PROCESSOR_SURGE,
+    /** Any number of floodfills and readers step their clocks by one offset, while others may be paused or cut off. */
+    SHARED_CLOCK_STEP,
+    /** Replicas of a key are restored from backups of any age, while its other replicas may be paused or cut off. */
+    ROLLBACK,
+    /** A service moves to a new delegation. Its retired key publishes while replicas restart empty and others are paused. */
+    RETIRED_KEY,
+    /** A service moves to a new delegation and stops. Its retired key publishes until long after the last record has expired. */
+    LAPSED_SERVICE,
+    /** A shared clock step, a rollback and a retired key, at independent times. */
+    COMBINED;
 
     private static final int SET_SIZE = 8;
-    private static final int BLOCK_SIZE = 16;
+    private static final int BLOCK_SIZE = 32;
+
+    /** The seeds up to this one are regression cases, whose scenarios must not change. */
+    static final long LAST_FIXED_SEED = 256;
+
+    /** Above {@link #LAST_FIXED_SEED}, the patterns of the second quarter of each block. */
+    private static final List<FaultPattern> THIRD_SET = List.of(
+            SHARED_CLOCK_STEP, ROLLBACK, RETIRED_KEY, COMBINED, SHARED_CLOCK_STEP, ROLLBACK, LAPSED_SERVICE, COMBINED);
 
     /** Returns the pattern of the scenario that {@code seed} generates. */
     public static FaultPattern fromSeed(long seed) {
-        int setIndex = Math.floorMod(seed - 1, 2 * BLOCK_SIZE) / BLOCK_SIZE;
-        return values()[setIndex * SET_SIZE + Math.floorMod(seed, SET_SIZE)];
+        int quarterIndex = Math.floorMod(seed - 1, BLOCK_SIZE) / SET_SIZE;
+        int indexInSet = Math.floorMod(seed, SET_SIZE);
+        return quarterIndex == 1 && seed > LAST_FIXED_SEED
+                ? THIRD_SET.get(indexInSet)
+                : values()[quarterIndex / 2 * SET_SIZE + indexInSet];
     }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Findings;
+import net.redwater.netdb.testbed.report.PartialReport;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulates generated scenarios in parallel, each on one thread. */
 public final class ScenarioExplorer {
+    private static final int MAX_FRAME_COUNT = 4;
+
     /** Observes an exploration. Calls come from worker threads, one at a time. */
     @FunctionalInterface
     public interface Listener {
@@ -60,33 +63,40 @@ public final class ScenarioExplorer {
     public static Optional<SeedFailure> checkSeed(long seed) {
         Scenario scenario = ScenarioFile.parse("seed " + seed, ScenarioGenerator.generateScenario(seed));
         try {
-            return findViolation(
-                    seed, ScenarioSimulation.run(scenario).report().getResults().findings());
+            return findViolation(seed, ScenarioSimulation.run(scenario).report().getResults());
         } catch (RuntimeException | AssertionError exception) {
             String origin = Arrays.stream(exception.getStackTrace())
-                    .limit(1)
+                    .limit(MAX_FRAME_COUNT)
                     .map(frame -> " at " + frame)
                     .collect(Collectors.joining());
             return Optional.of(new SeedFailure(
                     seed,
                     FaultPattern.fromSeed(seed),
+                    List.of(FailureClass.EXCEPTION),
                     Map.of(exception.getClass().getSimpleName(), 1L),
                     exception.getMessage() + origin));
         }
     }
 
-    private static Optional<SeedFailure> findViolation(long seed, Findings findings) {
+    private static Optional<SeedFailure> findViolation(long seed, PartialReport report) {
+        Findings findings = report.findings();
         List<FindingKind> kinds = Stream.of(FindingKind.values())
                 .filter(kind -> kind.isViolation() && findings.getCount(kind) > 0)
-                .sorted(Comparator.comparing(kind -> kind != FindingKind.WRONG_ANSWER))
+                .sorted(Comparator.comparing((FindingKind kind) -> FailureClass.classifyViolation(kind, report))
+                        .thenComparing(kind -> kind == FindingKind.PROMISE_1))
                 .toList();
         Map<String, Long> counts = new TreeMap<>();
         kinds.forEach(kind -> counts.put(kind.name().toLowerCase(Locale.ROOT), findings.getCount(kind)));
+        List<FailureClass> classes = kinds.stream()
+                .map(kind -> FailureClass.classifyViolation(kind, report))
+                .distinct()
+                .toList();
         return kinds.stream()
                 .findFirst()
                 .map(kind -> new SeedFailure(
                         seed,
                         FaultPattern.fromSeed(seed),
+                        classes,
                         counts,
                         findings.getDescriptions(kind).get(0)));
     }

@@ -31,8 +31,7 @@ public final class ScenarioGenerator {
         random = draft.random;
         text = draft.text;
         pattern = FaultPattern.fromSeed(seed);
-        // Lower seeds are regression cases, whose record sizes must not change.
-        serviceKeyPercent = seed > 256 && (seed - 1) / 32 % 2 == 1 ? 50 : 0;
+        serviceKeyPercent = seed > FaultPattern.LAST_FIXED_SEED && (seed - 1) / 32 % 2 == 1 ? 50 : 0;
         boolean small = pattern == FaultPattern.SMALL_NETWORK || random.nextInt(8) == 0;
         floodfillCount = switch (pattern) {
             // The up to 16 replicas are removed only if they are a minority of the floodfills (R15).
@@ -46,7 +45,9 @@ public final class ScenarioGenerator {
                     case MEMBERSHIP_CHANGES -> 180;
                     case REMOVED_REPLICAS -> 200;
                     case UPLINK_SURGE, PROCESSOR_SURGE -> 45;
-                    case SMALL_STORES -> 120;
+                    case SMALL_STORES, SHARED_CLOCK_STEP, COMBINED -> 120;
+                    case RETIRED_KEY -> 150;
+                    case LAPSED_SERVICE -> 220;
                     default -> 100;
                 };
         text.putNumber("seed", seed)
@@ -100,17 +101,16 @@ public final class ScenarioGenerator {
     }
 
     private void addLoad() {
-        // In these patterns the target's record has to outlive its faults.
-        boolean longLived = pattern == FaultPattern.REMOVED_REPLICAS
-                || pattern == FaultPattern.SMALL_STORES
-                || (pattern == FaultPattern.CLOCK_STEPS && random.nextBoolean());
+        int lookupsPerSecond = switch (pattern) {
+            case REMOVED_REPLICAS, LAPSED_SERVICE -> 6;
+            case RETIRED_KEY -> 10;
+            default -> 20;
+        };
         text.beginTable("load")
-                .putNumber("lookups_per_second", pattern == FaultPattern.REMOVED_REPLICAS ? 6 : 20)
+                .putNumber("lookups_per_second", lookupsPerSecond)
                 .putNumber("router_lookup_percent", 10)
                 .putNumber("missing_key_percent", 10)
-                .putDuration(
-                        "republish_interval",
-                        longLived ? draft.generateMillis(300, 600) : draft.generateMillis(40, 120))
+                .putDuration("republish_interval", generateRepublishIntervalMillis())
                 .putNumber("early_republish_percent", 50)
                 .putNumber("delegated_percent", serviceKeyPercent)
                 .putNumber("authorized_percent", serviceKeyPercent)
@@ -121,8 +121,22 @@ public final class ScenarioGenerator {
                         pattern == FaultPattern.MEMBERSHIP_CHANGES ? 8 : draft.selectValue(List.of(1, 3, 8)));
     }
 
+    private long generateRepublishIntervalMillis() {
+        if (pattern == FaultPattern.LAPSED_SERVICE) {
+            return draft.generateMillis(20, 45);
+        }
+        // In these patterns the target's record has to outlive its faults.
+        boolean longLived = switch (pattern) {
+            case REMOVED_REPLICAS, SMALL_STORES, RETIRED_KEY -> true;
+            case CLOCK_STEPS, SHARED_CLOCK_STEP, ROLLBACK, COMBINED -> random.nextBoolean();
+            default -> false;
+        };
+        return longLived ? draft.generateMillis(300, 600) : draft.generateMillis(40, 120);
+    }
+
     private void addEvents() {
         TargetedFaults targeted = new TargetedFaults(draft, floodfillCount);
+        CorrelatedFaults correlated = new CorrelatedFaults(draft, floodfillCount);
         switch (pattern) {
             case MOVING_FAULTS, SMALL_NETWORK -> addMovingFaults();
             case MEMBERSHIP_CHANGES -> addMembershipChanges();
@@ -141,6 +155,11 @@ public final class ScenarioGenerator {
             case CLOCK_STEPS -> targeted.addClockSteps();
             case SUSPENDS -> targeted.addSuspends();
             case UPLINK_SURGE, PROCESSOR_SURGE -> targeted.addSurge();
+            case SHARED_CLOCK_STEP -> correlated.addSharedClockSteps();
+            case ROLLBACK -> correlated.addRollbacks();
+            case RETIRED_KEY -> correlated.addRetiredKeyWithEmptyDisks();
+            case LAPSED_SERVICE -> correlated.addLapsedService();
+            case COMBINED -> correlated.addCombination();
         }
     }
 

@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.exploration;
 
+import static net.redwater.netdb.testbed.exploration.ScenarioDraft.TARGET_RANK;
+
 import java.util.List;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.testbed.scenario.DiskState;
@@ -8,7 +10,6 @@ import net.redwater.netdb.testbed.scenario.Selection.ReplicaGroup;
 
 /** Generates the fault sequences that aim at the most popular key: at its replicas, its publisher or its readers. */
 final class TargetedFaults {
-    private static final int TARGET_RANK = 1;
 
     /** Within the tolerated skew, just beyond it, beyond a record's lifetime, and beyond a router record's. */
     private static final List<Integer> CLOCK_STEP_SECONDS = List.of(5, 25, 50, 90, 180, 3600, 7200);
@@ -27,7 +28,7 @@ final class TargetedFaults {
         int groupSize = Math.min(floodfillCount, ReplicaGroups.GROUP_SIZE);
         int lostCount = draft.random.nextInt(groupSize * 2 / 3, groupSize);
         int oldCount = draft.selectValue(List.of(0, lostCount, lostCount / 2));
-        beginGroupFault("pause", atMillis, pauseMillis, ReplicaGroup.REPLICAS, lostCount)
+        draft.beginGroupFault("pause", atMillis, pauseMillis, ReplicaGroup.REPLICAS, lostCount)
                 .putNumber("percent", 100);
         addRestart(atMillis, ReplicaGroup.REPLICAS, 0, oldCount, DiskState.OLD);
         addRestart(atMillis, ReplicaGroup.REPLICAS, oldCount, lostCount - oldCount, DiskState.EMPTY);
@@ -36,7 +37,7 @@ final class TargetedFaults {
     void addRemovedReplicas() {
         long atMillis = draft.generateMillis(2, 10);
         long pauseMillis = draft.generateMillis(140, 170);
-        beginGroupFault("pause", atMillis, pauseMillis, ReplicaGroup.REPLICAS, 0)
+        draft.beginGroupFault("pause", atMillis, pauseMillis, ReplicaGroup.REPLICAS, 0)
                 .putNumber("percent", 100);
         // No newer version may reach the successors, or they would need no catch-up.
         if (draft.random.nextInt(4) > 0) {
@@ -58,9 +59,9 @@ final class TargetedFaults {
         int cutOffCount = draft.random.nextInt(groupSize / 3, groupSize * 2 / 3 + 1);
         ReplicaGroup group =
                 draft.selectValue(List.of(ReplicaGroup.REPLICAS, ReplicaGroup.REPLICAS, ReplicaGroup.SENIORS));
-        beginGroupFault("partition", atMillis, partitionMillis, group, 0).putNumber("count", cutOffCount);
+        draft.beginGroupFault("partition", atMillis, partitionMillis, group, 0).putNumber("count", cutOffCount);
         draft.beginEvent("load", atMillis, partitionMillis).putNumber("publish_factor", 4);
-        beginGroupFault(
+        draft.beginGroupFault(
                         draft.selectValue(List.of("pause", "pause", "crash")),
                         atMillis + partitionMillis - overlapMillis,
                         draft.generateMillis(15, 30),
@@ -91,7 +92,8 @@ final class TargetedFaults {
                 .putNumber("host_of", TARGET_RANK);
         draft.beginFault("suspend", draft.generateMillis(0, 15), draft.generateMillis(10, 80), Role.RELAY)
                 .putNumber("count", draft.random.nextInt(1, 3));
-        beginGroupFault("suspend", draft.generateMillis(0, 15), draft.generateMillis(5, 80), ReplicaGroup.REPLICAS, 0)
+        draft.beginGroupFault(
+                        "suspend", draft.generateMillis(0, 15), draft.generateMillis(5, 80), ReplicaGroup.REPLICAS, 0)
                 .putNumber("count", draft.random.nextInt(1, Math.min(floodfillCount, ReplicaGroups.GROUP_SIZE)));
     }
 
@@ -116,17 +118,9 @@ final class TargetedFaults {
 
     private void addRestart(long atMillis, ReplicaGroup group, int skipCount, int count, DiskState disk) {
         if (count > 0) {
-            beginGroupFault("crash", atMillis, draft.generateMillis(1, 3), group, skipCount)
+            draft.beginGroupFault("crash", atMillis, draft.generateMillis(1, 3), group, skipCount)
                     .putNumber("count", count)
                     .putEnum("disk", disk);
         }
-    }
-
-    private ScenarioText beginGroupFault(
-            String kind, long atMillis, long faultMillis, ReplicaGroup group, int skipCount) {
-        return draft.beginFault(kind, atMillis, faultMillis, Role.FLOODFILL)
-                .putNumber("closest_to", TARGET_RANK)
-                .putEnum("group", group)
-                .putNumber("skip", skipCount);
     }
 }

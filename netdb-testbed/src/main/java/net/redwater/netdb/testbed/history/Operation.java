@@ -32,6 +32,11 @@ public record Operation(
         return outcome.getStatus() == OperationResult.Status.FOUND;
     }
 
+    /** Returns whether the result is a statement about the key, which BUSY and UNAVAILABLE are not. */
+    public boolean isAnswer() {
+        return !outcome.isFailure() || outcome == Outcome.REJECTED;
+    }
+
     /** Returns what the router's clock showed when the operation started. */
     public long getStartWallTimeMillis() {
         return startMicros / 1000 + clockOffsetMillis;

@@ -37,6 +37,7 @@ final class EventResolver {
     private final KeySpaceLocator locator;
     private final List<Group> partitions = new ArrayList<>();
     private final List<Group> retirements = new ArrayList<>();
+    private final List<RetiredKeyUse> retiredKeyUses = new ArrayList<>();
     private final List<Consumer<ServiceHosts>> hostEvents = new ArrayList<>();
     private final Queue<Step> steps =
             new PriorityQueue<>(Comparator.comparingLong(Step::millis).thenComparingInt(Step::eventIndex));
@@ -73,7 +74,11 @@ final class EventResolver {
         return List.copyOf(retirements);
     }
 
-    /** Rotate, load and flash crowd events choose no one, so they are absent here. */
+    List<RetiredKeyUse> getRetiredKeyUses() {
+        return List.copyOf(retiredKeyUses);
+    }
+
+    /** Rotate, load, flash crowd and delegate events choose no one, so they are absent here. */
     private void resolveEvent(int eventIndex) {
         ScenarioEvent event = scenario.events().get(eventIndex);
         Interval interval = event.interval();
@@ -83,18 +88,13 @@ final class EventResolver {
                     event,
                     crash.selection(),
                     random,
-                    index -> new Fault(index, Fault.Kind.CRASH, interval, crash.disk(), null));
+                    index -> new Fault(index, Fault.Kind.CRASH, interval, crash.disk(), null, 0, crash.backupMillis()));
         } else if (event instanceof ScenarioEvent.Pause pause) {
             addFaults(event, pause.selection(), random, index -> Fault.of(index, Fault.Kind.PAUSE, interval));
         } else if (event instanceof ScenarioEvent.Suspend suspend) {
             addFaults(event, suspend.selection(), random, index -> Fault.of(index, Fault.Kind.SUSPEND, interval));
         } else if (event instanceof ScenarioEvent.ClockStep step) {
-            addFaults(
-                    event,
-                    step.selection(),
-                    random,
-                    index ->
-                            new Fault(index, Fault.Kind.CLOCK_STEP, interval, DiskState.KEPT, null, step.stepMillis()));
+            addFaults(event, step.selection(), random, index -> Fault.ofClockStep(index, interval, step.stepMillis()));
         } else if (event instanceof ScenarioEvent.Partition partition) {
             resolvePartition(partition, random);
         } else if (event instanceof ScenarioEvent.Misbehave misbehave) {
@@ -107,6 +107,10 @@ final class EventResolver {
             resolveChurn(eventIndex, churn, random);
         } else if (event instanceof ScenarioEvent.Retire retire) {
             resolveRetire(retire, random);
+        } else if (event instanceof ScenarioEvent.RetiredKey retiredKey) {
+            selectRouters(event, retiredKey.selection(), random)
+                    .forEach(router -> retiredKeyUses.add(
+                            new RetiredKeyUse(router.index(), retiredKey.targetRank() - 1, interval)));
         }
     }
 

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.plan;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.scenario.DiskState;
 import net.redwater.netdb.testbed.scenario.Interval;
+import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param disk what the router finds when a crash ends; {@link DiskState#KEPT} for other kinds
  * @param mode the behavior of a hostile router; null for other kinds
  * @param clockStepMillis what a clock step adds to the wall clock; 0 for other kinds
+ * @param backupMillis the scenario time of the backup that {@link DiskState#OLD} restores
  */
 public record Fault(
         int routerIndex,
@@ -18,7 +20,8 @@ public record Fault(
         Interval interval,
         DiskState disk,
         @Nullable MisbehaviorMode mode,
-        long clockStepMillis) {
+        long clockStepMillis,
+        long backupMillis) {
     /** What is wrong with the router. */
     public enum Kind {
         CRASH,
@@ -31,12 +34,23 @@ public record Fault(
     }
 
     public Fault(int routerIndex, Kind kind, Interval interval, DiskState disk, @Nullable MisbehaviorMode mode) {
-        this(routerIndex, kind, interval, disk, mode, 0);
+        this(routerIndex, kind, interval, disk, mode, 0, ScenarioEvent.Crash.BACKUP_AT_WARMUP);
     }
 
     /** Creates a fault that has no mode and keeps the disk. */
     public static Fault of(int routerIndex, Kind kind, Interval interval) {
         return new Fault(routerIndex, kind, interval, DiskState.KEPT, null);
+    }
+
+    public static Fault ofClockStep(int routerIndex, Interval interval, long stepMillis) {
+        return new Fault(
+                routerIndex,
+                Kind.CLOCK_STEP,
+                interval,
+                DiskState.KEPT,
+                null,
+                stepMillis,
+                ScenarioEvent.Crash.BACKUP_AT_WARMUP);
     }
 
     public boolean isHostile() {

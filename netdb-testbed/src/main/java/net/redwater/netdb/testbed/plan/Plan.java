@@ -56,6 +56,7 @@ public final class Plan implements AddressTable {
     private final NetworkDefinition network;
     private final List<Group> partitions;
     private final List<Group> retirements;
+    private final List<RetiredKeyUse> retiredKeyUses;
     private final SortedMap<Long, List<Floodfill>> agedSybils;
     private final ServiceHosts serviceHosts;
     private final Workload workload;
@@ -69,7 +70,7 @@ public final class Plan implements AddressTable {
         setup = new SetupSchedule(scenario);
         long measuredStartMillis = START_MILLIS + setup.getDurationMillis() + scenario.warmupMillis();
         identities = new Identities(scenario, cryptoFactory);
-        serviceKeys = new ServiceKeys(scenario.load(), identities);
+        serviceKeys = new ServiceKeys(scenario, identities);
         population = new Population(scenario, measuredStartMillis);
         allocateEndpoints(endpointAllocator);
         List<Floodfill> floodfills = population.findMembers(Role.FLOODFILL).stream()
@@ -87,6 +88,7 @@ public final class Plan implements AddressTable {
         allocateEndpoints(endpointAllocator);
         partitions = new ArrayList<>(resolver.getPartitions());
         retirements = resolver.getRetirements();
+        retiredKeyUses = resolver.getRetiredKeyUses();
         agedSybils = getRouters().stream()
                 .filter(router -> router.origin() == PlannedRouter.Origin.AGED_SYBIL)
                 .collect(Collectors.groupingBy(
@@ -251,6 +253,12 @@ public final class Plan implements AddressTable {
         return retirements.stream()
                 .filter(group -> group.memberIndexes().get(serviceIndex))
                 .map(Group::interval)
+                .toList();
+    }
+
+    public List<RetiredKeyUse> getRetiredKeyUses(int routerIndex) {
+        return retiredKeyUses.stream()
+                .filter(use -> use.routerIndex() == routerIndex)
                 .toList();
     }
 

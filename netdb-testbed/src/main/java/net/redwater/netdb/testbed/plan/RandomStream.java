@@ -13,7 +13,8 @@ public enum RandomStream {
     MISSING_KEYS,
     LOOKUPS,
     PUBLISHES,
-    MISBEHAVIOR;
+    MISBEHAVIOR,
+    RETIRED_KEYS;
 
     /** Creates this stream's generator for the router, service or event at {@code index}. */
     public SplittableRandom createGenerator(Scenario scenario, long index) {

@@ -10,10 +10,13 @@ import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.router.toml.Durations;
 import net.redwater.netdb.testbed.scenario.LoadSettings;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.scenario.ScenarioEvent;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which services of a run publish with a delegated key, and which admit only authorized clients. */
+/** Decides which services of a run publish with which delegated key, and which admit only authorized clients. */
 public final class ServiceKeys {
     /** How long a delegation's clock version lasts. The delegation then lasts 36 days, which is longer than any run. */
     private static final long MILLIS_PER_DELEGATED_VERSION = 3000;
@@ -24,17 +27,30 @@ public final class ServiceKeys {
     /** Above every version that counts milliseconds. */
     private static final long MIN_DELEGATED_VERSION = 1L << 50;
 
+    private static final long DELEGATION_VERSION_COUNT = 2 * Delegation.CLOCK_VERSION_COUNT;
+
     /** The one key of all readers. */
     private static final ClientKey READER_KEY = ClientKey.of(new byte[CryptoSuite.KEY_BYTES]);
 
     private final LoadSettings load;
+    private final List<ScenarioEvent.Delegate> delegateEvents;
     private final Identities identities;
     private final List<ClientPublicKey> authorizedClients;
 
-    ServiceKeys(LoadSettings load, Identities identities) {
-        this.load = load;
+    /** @throws IllegalArgumentException if a {@code retired_key} event has no earlier {@code delegate} event */
+    ServiceKeys(Scenario scenario, Identities identities) {
+        load = scenario.load();
+        delegateEvents = scenario.getEvents(ScenarioEvent.Delegate.class);
         this.identities = identities;
         authorizedClients = List.of(identities.applyCrypto(READER_KEY::derivePublicKey));
+        for (ScenarioEvent.RetiredKey event : scenario.getEvents(ScenarioEvent.RetiredKey.class)) {
+            long millis = event.interval().fromMillis();
+            if (countDelegateEvents(event.targetRank() - 1, millis) == 0) {
+                throw new IllegalArgumentException(
+                        "target of the retired_key event at " + Durations.formatMillis(millis) + " is "
+                                + event.targetRank() + ", expected a target of an earlier delegate event");
+            }
+        }
     }
 
     /** Returns the time by which a publisher's clock has advanced when its versions have advanced by one from {@code version}. */
@@ -42,16 +58,49 @@ public final class ServiceKeys {
         return version < MIN_DELEGATED_VERSION ? 1 : MILLIS_PER_DELEGATED_VERSION;
     }
 
+    /** Returns whether a later delegation signed {@code version} than {@code otherVersion}. */
+    public static boolean isLaterDelegation(long version, long otherVersion) {
+        return otherVersion >= MIN_DELEGATED_VERSION
+                && version / DELEGATION_VERSION_COUNT > otherVersion / DELEGATION_VERSION_COUNT;
+    }
+
+    /** Returns the key with which a service starts. */
     public ServiceIdentity deriveHostKey(int serviceIndex) {
-        ServiceIdentity master = identities.deriveService(serviceIndex);
-        Instant expiresAt = ISSUED_AT.plusMillis(MILLIS_PER_DELEGATED_VERSION * Delegation.CLOCK_VERSION_COUNT);
         return isDelegated(serviceIndex)
-                ? identities.applyCrypto(crypto -> master.delegate(crypto, ISSUED_AT, expiresAt))
-                : master;
+                ? deriveDelegatedKey(serviceIndex, ISSUED_AT)
+                : identities.deriveService(serviceIndex);
+    }
+
+    /** Returns a service's key after {@code eventCount} delegate events, whose times count from {@code measuredStartMicros}. */
+    public ServiceIdentity deriveHostKey(int serviceIndex, int eventCount, long measuredStartMicros) {
+        return eventCount == 0
+                ? deriveHostKey(serviceIndex)
+                : deriveDelegatedKey(
+                        serviceIndex,
+                        Instant.ofEpochMilli(measuredStartMicros / 1000
+                                + getDelegateTimes(serviceIndex).get(eventCount - 1)));
+    }
+
+    /** Returns the scenario times, in order, at which a service moves to a new delegation. */
+    public List<Long> getDelegateTimes(int serviceIndex) {
+        return delegateEvents.stream()
+                .filter(event -> event.targetRanks().contains(serviceIndex + 1))
+                .map(event -> event.interval().fromMillis())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Returns how often a service has moved to a new delegation by the scenario time {@code millis}. */
+    public int countDelegateEvents(int serviceIndex, long millis) {
+        return (int) getDelegateTimes(serviceIndex).stream()
+                .filter(eventMillis -> eventMillis <= millis)
+                .count();
     }
 
     public boolean isDelegated(int serviceIndex) {
-        return isSelected(identities.getServiceAddress(serviceIndex).secretHigh(), load.delegatedPercent());
+        return isSelected(identities.getServiceAddress(serviceIndex).secretHigh(), load.delegatedPercent())
+                || !getDelegateTimes(serviceIndex).isEmpty();
     }
 
     /** Returns null if the service admits everyone. */
@@ -64,6 +113,12 @@ public final class ServiceKeys {
     public LookupTarget getLookupTarget(int serviceIndex) {
         ServiceAddress address = identities.getServiceAddress(serviceIndex);
         return findAuthorizedClients(serviceIndex) == null ? address : new AuthorizedAddress(address, READER_KEY);
+    }
+
+    private ServiceIdentity deriveDelegatedKey(int serviceIndex, Instant issuedAt) {
+        ServiceIdentity master = identities.deriveService(serviceIndex);
+        Instant expiresAt = issuedAt.plusMillis(MILLIS_PER_DELEGATED_VERSION * Delegation.CLOCK_VERSION_COUNT);
+        return identities.applyCrypto(crypto -> master.delegate(crypto, issuedAt, expiresAt));
     }
 
     /** Uses bits of the address instead of a random stream, so that the choice shifts no other draw of the run. */

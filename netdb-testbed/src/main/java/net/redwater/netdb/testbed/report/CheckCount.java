@@ -6,6 +6,8 @@ public enum CheckCount {
     ROUTERS,
     /** Lookups of live keys inside promise 1's precondition. */
     PROMISE_1_LOOKUPS,
+    /** Those of them that gave a stale record, NOT_FOUND or REJECTED. The other violations of promise 1 are failed or late calls. */
+    PROMISE_1_WRONG_ANSWERS,
     /** Records that clients accepted. */
     PROMISE_2_RECORDS,
     /** Pairs of a snapshot and a version that was saved at least 60 s before it. */

@@ -37,6 +37,10 @@ final class EventLabels {
             return ": " + crowd.percent() + "% of lookups for rank " + crowd.targetRank();
         } else if (event instanceof ScenarioEvent.Load load) {
             return ": " + load.lookupFactor() + "x lookups, " + load.publishFactor() + "x publishes";
+        } else if (event instanceof ScenarioEvent.Delegate delegate) {
+            return ": ranks " + delegate.targetRanks();
+        } else if (event instanceof ScenarioEvent.RetiredKey retiredKey) {
+            return formatSelection(retiredKey.selection()) + ", for rank " + retiredKey.targetRank();
         }
         return "";
     }

@@ -11,7 +11,7 @@ public enum FindingKind {
     ANONYMITY(true),
     /** A confirmed answer is older than a confirmed save, with at most 2 liars among the closest or none among the seniors. */
     CONFIRMED_READ(true),
-    /** A stale record, or NOT_FOUND or REJECTED for a live key, with no hostile replica. */
+    /** A stale record, or NOT_FOUND or REJECTED for a live key, or SAVED for its retired key, with no hostile replica. */
     WRONG_ANSWER(true),
     /** A connected router's lookup outside promise 1 failed, with fewer than a third of each group faulty. */
     LOOKUP_AVAILABILITY(true),

@@ -4,7 +4,7 @@ package net.redwater.netdb.testbed.scenario;
 public enum DiskState {
     /** Every write that was synced before the crash. */
     KEPT,
-    /** A backup from the start of the warmup. */
+    /** A backup from the time of the key {@code backup_at}, by default the start of the warmup. */
     OLD,
     EMPTY
 }

@@ -26,7 +26,9 @@ final class EventParser {
         ROTATE,
         FLASH_CROWD,
         LOAD,
-        RETIRE
+        RETIRE,
+        DELEGATE,
+        RETIRED_KEY
     }
 
     private final long durationMillis;
@@ -41,8 +43,7 @@ final class EventParser {
         Kind kind = section.get("kind").asEnum(Kind.class);
         Interval interval = parseInterval(section, kind);
         return switch (kind) {
-            case CRASH ->
-                new ScenarioEvent.Crash(interval, parseSelection(section), section.getEnum("disk", DiskState.KEPT));
+            case CRASH -> parseCrash(section, interval);
             case PAUSE -> new ScenarioEvent.Pause(interval, parseSelection(section));
             case SUSPEND -> new ScenarioEvent.Suspend(interval, parseHostOrSelection(section));
             case CLOCK_STEP -> new ScenarioEvent.ClockStep(interval, parseHostOrSelection(section), parseStep(section));
@@ -67,17 +68,36 @@ final class EventParser {
                         section.getDouble("lookup_factor", 0, MAX_LOAD_FACTOR, 1),
                         section.getDouble("publish_factor", 0, MAX_LOAD_FACTOR, 1));
             case RETIRE -> parseRetire(section, interval);
+            case DELEGATE -> new ScenarioEvent.Delegate(interval, parseRanks(section.get("targets")));
+            case RETIRED_KEY ->
+                new ScenarioEvent.RetiredKey(interval, parseSelection(section), parseRank(section.get("target")));
         };
     }
 
     private Interval parseInterval(TomlSection section, Kind kind) {
         long fromMillis = section.get("at").asDurationMillis(0, durationMillis);
-        // Epochs never decrease, so a rotation cannot be undone.
-        Optional<TomlValue> duration = kind == Kind.ROTATE ? Optional.empty() : section.find("duration");
+        // Epochs and versions never decrease, so neither a rotation nor a delegation can be undone.
+        Optional<TomlValue> duration =
+                kind == Kind.ROTATE || kind == Kind.DELEGATE ? Optional.empty() : section.find("duration");
         return new Interval(
                 fromMillis,
                 duration.map(value -> fromMillis + value.asDurationMillis(1, ScenarioFile.MAX_DURATION_MILLIS))
                         .orElse(Interval.NEVER));
+    }
+
+    private ScenarioEvent parseCrash(TomlSection section, Interval interval) {
+        DiskState disk = section.getEnum("disk", DiskState.KEPT);
+        Optional<TomlValue> backupTime = section.find("backup_at");
+        if (backupTime.isPresent() && disk != DiskState.OLD) {
+            throw section.createError("backup_at", "expected only with disk = \"old\"");
+        }
+        return new ScenarioEvent.Crash(
+                interval,
+                parseSelection(section),
+                disk,
+                backupTime
+                        .map(value -> value.asDurationMillis(0, interval.fromMillis()))
+                        .orElse(ScenarioEvent.Crash.BACKUP_AT_WARMUP));
     }
 
     private Selection parseSelection(TomlSection section) {

@@ -13,8 +13,14 @@ public sealed interface ScenarioEvent {
         return getClass().getSimpleName().replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
     }
 
-    /** Routers lose their memory and their unsynced writes. */
-    record Crash(Interval interval, Selection selection, DiskState disk) implements ScenarioEvent {}
+    /**
+     * Routers lose their memory and their unsynced writes.
+     *
+     * @param backupMillis the scenario time of the backup that {@link DiskState#OLD} restores, or {@link #BACKUP_AT_WARMUP}
+     */
+    record Crash(Interval interval, Selection selection, DiskState disk, long backupMillis) implements ScenarioEvent {
+        public static final long BACKUP_AT_WARMUP = -Interval.NEVER;
+    }
 
     /** Routers are frozen. */
     record Pause(Interval interval, Selection selection) implements ScenarioEvent {}
@@ -64,4 +70,10 @@ public sealed interface ScenarioEvent {
 
     /** The services of {@code targetRanks}, or else {@code percent} of all services, stop publishing. */
     record Retire(Interval interval, List<Integer> targetRanks, double percent) implements ScenarioEvent {}
+
+    /** The services of {@code targetRanks} move to a delegation that is issued now, and publish at once. */
+    record Delegate(Interval interval, List<Integer> targetRanks) implements ScenarioEvent {}
+
+    /** Routers publish the service of {@code targetRank} with the key that its latest {@link Delegate} event replaced. */
+    record RetiredKey(Interval interval, Selection selection, int targetRank) implements ScenarioEvent {}
 }

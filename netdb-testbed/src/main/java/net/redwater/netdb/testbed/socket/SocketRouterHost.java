@@ -95,7 +95,7 @@ final class SocketRouterHost implements RouterHost {
 
     @Override
     public void copyDisk(int sourceDiskIndex, int targetDiskIndex) {
-        // Blocks the loop for one commit, which is harmless: backups are made before anything is timed.
+        // Blocks the loop for one commit, which adds to latencies only if backup_at is in the measured part.
         database.copyNamespace(getNamespace(sourceDiskIndex), getNamespace(targetDiskIndex))
                 .join();
     }

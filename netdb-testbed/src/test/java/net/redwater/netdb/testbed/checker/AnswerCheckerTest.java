@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.CheckCount;
@@ -104,6 +105,47 @@ class AnswerCheckerTest {
         run.addLookup(55, createFound(oldVersion, false));
 
         assertThat(countWrongAnswers()).isOne();
+    }
+
+    @Test
+    void isNotExcusedByARollbackThatLeavesAThirdOfAGroupWithTheRecord() {
+        IntStream.range(5, 8).forEach(index -> run.addAcknowledgment(10, index, newVersion));
+        run.addFault(ROLLBACK, 15, 16, 0, 1, 2, 3, 4);
+        run.addFault(PAUSED, 15, 30, IntStream.range(5, 24).toArray());
+        run.addLookup(25, createFound(oldVersion, false));
+
+        assertThat(countWrongAnswers()).isOne();
+    }
+
+    @Test
+    void countsWrongAnswersUnderPromise1ApartFromFailedCalls() {
+        run.addLookup(20, createFound(oldVersion, true));
+        run.addLookup(21, NOT_FOUND);
+        run.addLookup(22, new OperationResult.Unavailable("timeout"));
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(3);
+        assertThat(run.checkHistory(0).getCount(CheckCount.PROMISE_1_WRONG_ANSWERS))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void rejectsASaveByARetiredKeyButNotItsRejection() {
+        long retiredVersion = 1L << 51;
+        long currentVersion = retiredVersion + 2 * Delegation.CLOCK_VERSION_COUNT;
+        OperationResult rejection = new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
+        run.addPublish(15, retiredVersion, rejection);
+        run.addPublish(
+                20, currentVersion, new OperationResult.Saved(SyntheticRecords.createRecord(currentVersion), true));
+        run.addPublish(30, retiredVersion + 1, rejection);
+        run.addPublish(
+                40,
+                retiredVersion + 2,
+                new OperationResult.Saved(SyntheticRecords.createRecord(retiredVersion + 2), true));
+
+        assertThat(countWrongAnswers()).isOne();
+        assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY))
+                .as("the rejection before the new delegation")
+                .isOne();
     }
 
     @Test

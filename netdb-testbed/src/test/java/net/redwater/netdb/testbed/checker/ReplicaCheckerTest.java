@@ -59,6 +59,16 @@ class ReplicaCheckerTest {
     }
 
     @Test
+    void rejectsADeletionByAClockThatIsAnHourAhead() {
+        run.addAcknowledgment(10, 0, newVersion);
+        run.addFault(FaultInterval.Kind.WRONG_CLOCK, 15, 40, 0);
+        run.setClockOffset(0, 3600);
+        run.addSnapshot(30, 0, 0);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_4);
+    }
+
+    @Test
     void countsTheSixtySecondsFromTheReadmissionOfARemovedReplica() {
         run.addFault(FaultInterval.Kind.CRASHED, 5, 100, 0);
         run.addSnapshot(249, 0, oldVersion);

@@ -102,7 +102,10 @@ final class SyntheticRun {
     }
 
     void addPublish(double second, OperationResult result) {
-        long version = toMicros(second) / 1000;
+        addPublish(second, toMicros(second) / 1000, result);
+    }
+
+    void addPublish(double second, long version, OperationResult result) {
         getRecorderAt(second, PUBLISHER)
                 .recordPublish(
                         SyntheticRecords.KEY,
@@ -127,7 +130,11 @@ final class SyntheticRun {
 
     /** Gives the reader a clock that shows true time plus {@code offsetSeconds}. */
     void setReaderClockOffset(long offsetSeconds) {
-        history.getRecorders().get(READER).observeClock(() -> nowMicros / 1000 + offsetSeconds * 1000);
+        setClockOffset(READER, offsetSeconds);
+    }
+
+    void setClockOffset(int routerIndex, long offsetSeconds) {
+        history.getRecorders().get(routerIndex).observeClock(() -> nowMicros / 1000 + offsetSeconds * 1000);
     }
 
     void setSurge(int fromSecond, int untilSecond, double factor) {

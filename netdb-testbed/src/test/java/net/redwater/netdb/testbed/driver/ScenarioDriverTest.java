@@ -1,14 +1,19 @@
 package net.redwater.netdb.testbed.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.history.ReplicaLog;
 import net.redwater.netdb.testbed.plan.Fault;
+import net.redwater.netdb.testbed.plan.ServiceKeys;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
@@ -55,6 +60,76 @@ class ScenarioDriverTest {
                 .containsAll(faultyIndexes);
         assertThat(result.createReport("simulator", "stand-in").getViolationCount())
                 .isZero();
+    }
+
+    @Test
+    void oldDiskHasTheRecordsOfItsBackupTime() {
+        RunResult result = simulateEvents(
+                "at='18s', duration='1s', kind='crash', role='floodfill', count=1, closest_to=1, disk='old', backup_at='12s'");
+        long restartMicros = result.measuredStartMicros() + 19_000_000;
+        List<Long> restoredVersions = new ArrayList<>();
+        result.history()
+                .getRecorders()
+                .get(result.plan().getFaults().get(0).routerIndex())
+                .getReplicaLog()
+                .replay(new ReplicaLog.Visitor() {
+                    @Override
+                    public void handleAcknowledgment(long position, long version, long timeMicros) {}
+
+                    @Override
+                    public void handleSnapshot(
+                            Map<Long, Long> versionsByPosition, long timeMicros, long wallTimeMillis) {
+                        if (timeMicros == restartMicros) {
+                            restoredVersions.addAll(versionsByPosition.values());
+                        }
+                    }
+                });
+
+        assertThat(findPublishes(result, 5, 11)).extracting(Operation::version).containsAnyElementsOf(restoredVersions);
+        assertThat(findPublishes(result, 12, 18))
+                .extracting(Operation::version)
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(restoredVersions);
+    }
+
+    @Test
+    void serviceMovesToANewDelegationAndItsRetiredKeyIsRejected() {
+        RunResult result = simulateEvents(
+                "at='10s', kind='delegate', targets=[1]",
+                "at='15s', duration='10s', kind='retired_key', target=1, role='relay', count=1");
+        Predicate<Operation> isTarget = operation -> operation.key().equals(KeyId.ofService(0));
+        long oldVersion = findPublishes(result, 0, 10).stream()
+                .filter(isTarget)
+                .findFirst()
+                .orElseThrow()
+                .version();
+
+        assertThat(findPublishes(result, 10, 10.001).stream().filter(isTarget))
+                .singleElement()
+                .matches(publish -> publish.outcome() == Outcome.SAVED
+                        && ServiceKeys.isLaterDelegation(publish.version(), oldVersion));
+        assertThat(findPublishes(result, 15, 30).stream().filter(isTarget))
+                .filteredOn(publish -> !ServiceKeys.isLaterDelegation(publish.version(), oldVersion))
+                .extracting(Operation::outcome)
+                .containsExactly(Outcome.REJECTED, Outcome.REJECTED);
+        assertThat(result.createReport("simulator", "stand-in").getViolationCount())
+                .isZero();
+    }
+
+    @Test
+    void refusesARetiredKeyWithoutAnEarlierDelegation() {
+        assertThatThrownBy(() -> simulateEvents(
+                        "at='10s', kind='delegate', targets=[1]",
+                        "at='5s', kind='retired_key', target=1, role='relay', count=1"))
+                .hasMessageContaining("retired_key event at 5s is 1");
+    }
+
+    @Test
+    void refusesABackupTimeAfterTheCrashOrWithoutAnOldDisk() {
+        for (String keys : List.of("disk='old', backup_at='6s'", "disk='empty', backup_at='4s'")) {
+            assertThatThrownBy(() -> simulateEvents("at='5s', kind='crash', role='floodfill', count=1, " + keys))
+                    .hasMessageContaining("backup_at");
+        }
     }
 
     @Test

@@ -3,10 +3,12 @@ package net.redwater.netdb.testbed.exploration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.scenario.NetworkSettings;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,18 @@ class ScenarioExplorerTest {
                 .hasSize(200)
                 .extracting(NetworkSettings::floodfillCount)
                 .contains(3, 4, 5, 6, 7, 8);
+    }
+
+    @Test
+    void everyPatternYieldsValidPlans() {
+        Set<FaultPattern> patterns = EnumSet.noneOf(FaultPattern.class);
+        for (long seed = 257; seed < 757; seed++) {
+            patterns.add(FaultPattern.fromSeed(seed));
+            Plan.createWithoutEndpoints(
+                    ScenarioFile.parse("seed " + seed, ScenarioGenerator.generateScenario(seed)), List.of());
+        }
+
+        assertThat(patterns).containsExactly(FaultPattern.values());
     }
 
     @Test

@@ -39,7 +39,10 @@ class ScenarioFileTest {
         assertThat(scenario.load().getServiceLifetimeMillis()).isEqualTo(660_000);
         assertThat(scenario.events())
                 .containsExactly(new ScenarioEvent.Crash(
-                        new Interval(3000, Interval.NEVER), new Selection(Role.ANY, 0, 2.5, 0), DiskState.KEPT));
+                        new Interval(3000, Interval.NEVER),
+                        new Selection(Role.ANY, 0, 2.5, 0),
+                        DiskState.KEPT,
+                        ScenarioEvent.Crash.BACKUP_AT_WARMUP));
     }
 
     @ParameterizedTest
