@@ -125,6 +125,47 @@ The 40 are `BUSY` results in the first 5 s, on cold JVMs. The promises allow tha
 was left strict. In the three aimed schedules the target was `FOUND` about 1 s after its replicas returned, and floodfills without a
 source stayed unhealthy until then.
 
+## Clocks, rollbacks, retired keys and private services
+
+A model that wrote none of the code listed these promises, and added eight schedules for them. `.ci/suites/promise-check` runs those.
+
+| Promise | Source | Check |
+|---|---|---|
+| A floodfill keeps an acknowledged record until it expires. No clock changes that. | Promise 4 | `check_store_retains_record`, `check_quorum_holds_save` |
+| No answer is stale or a false `NOT_FOUND`, for any lost disks and any clock of the reader. | No wrong answer | `check_answer_is_current` |
+| A client never accepts an older version than it has seen, however long ago, also after a restart. | Promise 2 | `check_reads_are_monotonic` |
+| A later delegation, or the master key's withdrawal, supersedes every record of an earlier delegation. | Services | `check_retired_key_is_ignored` |
+| The owner can publish again after a withdrawal. | Services | `check_publish_is_saved`, `check_saved_is_found` |
+| Only listed clients read a private service, and they do. | Services | `check_only_listed_client_reads`, `check_listed_client_reads` |
+| A call that would widen the readers is refused, or leaves an unhealthy standby. | Services | `check_widening_is_refused` |
+
+Two things are not promised, and pass. A retired key's publish may be `SAVED` by replicas that have lost the newer record. A client
+that has never seen the newer delegation may accept the older one once the network has forgotten the service.
+
+Each schedule fails on `153d6e8`. Clocks step by +15 min, +1 h and -1 h in turn, with a new target each time.
+
+| Schedule | Faults | Violations on `153d6e8` |
+|---|---|---|
+| `clocks-paused` | 5 of 12 clocks are wrong, and 7 floodfills paused. | 90, 81 and 79 stored records deleted, by offset |
+| `clocks-cut-off` | The 7 are cut off instead. | 115, 124 and 115 deleted; 2 confirmed stale answers |
+| `clocks-disputed` | 5 wrong, 2 right, 5 paused | 120, 117 and 16 deleted; 291 wrong answers, and 18 violations of promise 1 |
+| `clocks-with-reader` | 4 wrong, 3 right, 5 paused; 2 readers share the wrong clock. | 906 wrong answers, all but one at +15 min; 8 deleted at -1 h |
+| `rollbacks` | 6 of the closest return to a backup from just before the save. The other replicas are paused. | Confirmed stale answers: 1,643 with `state.db` kept, 4,979 with it restored |
+| `retired-key` | 6 of 10 floodfills restart empty, 4 are paused, and delegation 1 publishes 63 s later. | 6,559 confirmed answers with the retired key's record |
+| `stolen-keys` | The older key publishes after the retention, and after withdrawals with and without a live record. | 3,052 answers older than the reader had seen; 13,673 that undid a withdrawal |
+| `private-services` | 9 ways to omit or outdate the list, and a standby with the current list as a control | 8 of the 9 were accepted, and led to 2,057 reads by a stranger or a removed client. |
+
+`clocks-with-reader` varies: an earlier run had 622 wrong answers at +15 min and 1,118 at +1 h.
+
+Changes to the tool, all made before it ran on any fix:
+
+| Change | Reason |
+|---|---|
+| `retired-key` has 10 floodfills instead of 12. | With exactly half paused, the publisher considered itself cut off, and the retired key's record was never stored. |
+| The outage lasts 5 s beyond the clocks' restore. | Without that, -1 h deleted nothing in `clocks-paused`. |
+| A replica's 60 s to recover count from its sources' return if they are away for 60 s in total, not only for 60 s before its restart. | In `retired-key` it has no source for 93 s. No earlier schedule restarts a router in the first minute of such an outage. |
+| A target's publish is made once. | It was repeated up to 3 times, which could hide a failed save. |
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |
