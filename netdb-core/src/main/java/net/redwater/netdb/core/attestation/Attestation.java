@@ -8,7 +8,6 @@ import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.VersionStamp;
-import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
@@ -18,8 +17,11 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param publicKey the replica's signing key, of which tables hold only the hash
  */
 public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[] signature) {
-    static final int BYTES =
-            VersionStamp.BYTES + 1 + Referral.BYTES + CryptoSuite.KEY_BYTES + CryptoSuite.SIGNATURE_BYTES;
+    static final int BYTES = DirectoryReply.Answer.HEADER_BYTES
+            + VersionStamp.BYTES
+            + Referral.BYTES
+            + CryptoSuite.KEY_BYTES
+            + CryptoSuite.SIGNATURE_BYTES;
 
     private static final byte[] SIGNATURE_LABEL = "netdb attestation".getBytes(StandardCharsets.US_ASCII);
 
@@ -35,16 +37,13 @@ public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[]
 
     static Attestation read(ByteReader reader) {
         return new Attestation(
-                new DirectoryReply.Answer(
-                        VersionStamp.read(reader),
-                        reader.readBoundedU8("group mask", ReplicaGroups.ALL_GROUPS),
-                        Referral.read(reader)),
+                DirectoryReply.Answer.readFixedSize(reader),
                 reader.readBytes(CryptoSuite.KEY_BYTES),
                 reader.readBytes(CryptoSuite.SIGNATURE_BYTES));
     }
 
     void write(ByteWriter writer) {
-        writeAnswer(writer, answer);
+        answer.writeFixedSize(writer);
         writer.writeBytes(publicKey).writeBytes(signature);
     }
 
@@ -59,12 +58,7 @@ public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[]
     private static byte[] createSignedMessage(long networkId, Challenge challenge, DirectoryReply.Answer answer) {
         ByteWriter writer = new ByteWriter().writeBytes(SIGNATURE_LABEL).writeLong(networkId);
         challenge.routingKey().write(writer);
-        writeAnswer(writer.writeBytes(challenge.merkleRoot()), answer);
+        answer.writeFixedSize(writer.writeBytes(challenge.merkleRoot()));
         return writer.toByteArray();
-    }
-
-    private static void writeAnswer(ByteWriter writer, DirectoryReply.Answer answer) {
-        answer.stamp().write(writer);
-        answer.referral().write(writer.writeU8(answer.groupMask()));
     }
 }

@@ -82,9 +82,14 @@ final class AttestationCollector {
         callback.accept(attestations);
     }
 
-    /** An attestation that does not count (R7) must not displace another. */
+    /** An attestation that does not count (R7) must not displace another, nor one whose time a client may not share. */
     private Set<Contact> getFirmSigners() {
+        long nowMillis = context.environment().clock().getWallTimeMillis();
+        long skewMillis = context.network().parameters().maxClockSkewMillis() / 2;
         return attestations.entrySet().stream()
+                .filter(entry -> entry.getValue()
+                        .answer()
+                        .isTimeWithin(nowMillis - 2 * ROUND_TIMEOUT_MILLIS, nowMillis, skewMillis))
                 .filter(entry -> groups.isAnswerCounted(
                         entry.getKey().getPosition(), entry.getValue().answer().groupMask()))
                 .map(Map.Entry::getKey)

@@ -2,9 +2,7 @@ package net.redwater.netdb.core.client;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.record.LookupTarget;
-import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Clock;
 
 /** One client identity, with its own tunnels and its own memory of versions (R12). */
 public final class DirectoryClient {
@@ -34,41 +32,16 @@ public final class DirectoryClient {
 
     private Cancellable startLookup(LookupTarget target, long waitMillis, Consumer<OperationResult> callback) {
         VersionMemory.Slot versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
+        ResultTimeCheck timeCheck = new ResultTimeCheck(context, target.getKey(), versionSlot);
         LookupOperation operation = new LookupOperation(
                 context,
                 target,
                 versionSlot,
                 context.getMonotonicMillis() - waitMillis,
-                result -> callback.accept(removeExpiredParts(result)));
+                result -> callback.accept(timeCheck.checkResult(result)));
         operation.start();
         // The guard discards this result.
         return () -> operation.finish(new OperationResult.Unavailable("the lookup was cancelled"));
-    }
-
-    /** A service whose entry points have all expired is as unreachable as one whose record has. */
-    private OperationResult removeExpiredParts(OperationResult result) {
-        if (result instanceof OperationResult.Unavailable unavailable && unavailable.lastKnown() != null) {
-            return removeExpiredParts(unavailable.lastKnown()) instanceof OperationResult.Found live
-                    ? unavailable.withLastKnown(live)
-                    : new OperationResult.Unavailable(unavailable.message());
-        }
-        if (!(result instanceof OperationResult.Found found)) {
-            return result;
-        }
-        Clock clock = context.environment().clock();
-        RecordBody liveBody = found.body().findLivePart(clock.getWallTimeMillis());
-        if (liveBody == null) {
-            return new OperationResult.NotFound(found.confirmed());
-        }
-        // Promise 2 must hold even if all floodfills lie about the time, so the system clock is checked too.
-        long systemMillis = clock.getSystemTimeMillis();
-        RecordBody body = liveBody.findLivePart(systemMillis);
-        if (body == null || found.record().getHeader().isExpired(systemMillis)) {
-            return new OperationResult.Unavailable("the record has expired only by the system clock, which is "
-                    + (systemMillis - clock.getWallTimeMillis()) / 1000
-                    + " s ahead of the network's; correct the system time");
-        }
-        return new OperationResult.Found(found.record(), body, found.confirmed());
     }
 
     /** Returns whether a lookup would be sent at once. An earlier one waits for a table and a tunnel. */

@@ -70,12 +70,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         this.startMillis = startMillis;
         this.callback = callback;
         Environment environment = context.environment();
-        routingKey = context.network()
-                .getRoutingKeyAt(
-                        environment.crypto(),
-                        target.getKey(),
-                        environment.clock().getWallTimeMillis());
-        tally = new ReadTally(context, target.getKey());
+        long startWallMillis = environment.clock().getWallTimeMillis();
+        routingKey = context.network().getRoutingKeyAt(environment.crypto(), target.getKey(), startWallMillis);
+        tally = new ReadTally(context, target.getKey(), startWallMillis);
         direct = new DirectLookup(routingKey, tally);
         Backoff backoff = new Backoff(environment.random(), INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         scheduler = new AttemptScheduler(
@@ -201,6 +198,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (rolledBack) {
             return new OperationResult.Unavailable("the replicas hold an older version than this client has seen");
         }
+        if (QuorumPolicy.getHonestQuorum(groups.senior()).isMet(tally::hasClockConflict)) {
+            return new OperationResult.Unavailable(
+                    "this router's time differs from that of the key's replicas or of their record by more than max_clock_skew");
+        }
         OperationResult.Busy proxiesBusy =
                 proxied != null && proxied.isRefused() ? new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS) : null;
         return Optional.<OperationResult>ofNullable(proxiesBusy)
@@ -242,7 +243,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     private boolean isRolledBack() {
-        return versionSlot.getHighestVersion().stamp().isNewerThan(tally.getNewestStamp());
+        SignedRecord record = tally.getNewestRecord();
+        return versionSlot.getHighestVersion().stamp().isNewerThan(tally.getNewestStamp())
+                || (record != null && versionSlot.isRetired(record));
     }
 
     /** The copy replaces only an older live record. Replicas that have none are no evidence that it is the newest. */

@@ -33,7 +33,13 @@ final class ReadTally {
     private final ReplicaReplies replies = new ReplicaReplies();
     private @Nullable SignedRecord newestRecord;
 
-    ReadTally(ClientContext context, RecordKey key) {
+    /** The wall time that chose the routing key, and that of the latest response. */
+    private final long startWallMillis;
+
+    private long responseWallMillis;
+
+    ReadTally(ClientContext context, RecordKey key, long startWallMillis) {
+        this.startWallMillis = startWallMillis;
         this.context = context;
         this.key = key;
     }
@@ -53,6 +59,7 @@ final class ReadTally {
     }
 
     void recordResponse(Attempt attempt, Response response) {
+        responseWallMillis = context.environment().clock().getWallTimeMillis();
         replies.recordResponse(attempt, response);
         for (Response.Reply reply : response.replies()) {
             if (reply.attachment() != null
@@ -78,6 +85,7 @@ final class ReadTally {
         } catch (InvalidRecordException exception) {
             return false;
         }
+        responseWallMillis = context.environment().clock().getWallTimeMillis();
         answers.forEach((replica, answer) -> replies.recordReply(attempt, replica, answer));
         return !answers.isEmpty();
     }
@@ -102,11 +110,30 @@ final class ReadTally {
         return plausible && QuorumPolicy.isRead(groups, isCounted) ? Strength.READ : Strength.NONE;
     }
 
-    /** An answer counts once a signed record at least as new as its version has arrived (R1), if its replica is ready (R7). */
+    /**
+     * An answer counts once a signed record at least as new as its version has arrived (R1), if its replica is ready (R7) and
+     * shares this router's time (R6). By another time, the routing key may be of the wrong epoch, and a live record expired.
+     */
     boolean isAnswerCounted(ReplicaGroups groups, Contact replica) {
         return replies.findReply(replica) instanceof DirectoryReply.Answer answer
                 && groups.isAnswerCounted(replica.getPosition(), answer.groupMask())
+                && isTimeShared(answer)
                 && !answer.stamp().isNewerThan(getNewestStamp());
+    }
+
+    /** Returns whether {@code replica} has answered with another time than this router's, or with a record from its future. */
+    boolean hasClockConflict(Contact replica) {
+        DirectoryReply reply = replies.findReply(replica);
+        return reply instanceof DirectoryReply.Answer answer
+                ? !isTimeShared(answer)
+                : new DirectoryReply.Rejected(RejectionReason.FUTURE_DATED).equals(reply);
+    }
+
+    private boolean isTimeShared(DirectoryReply.Answer answer) {
+        return answer.isTimeWithin(
+                startWallMillis,
+                responseWallMillis,
+                context.network().parameters().maxClockSkewMillis());
     }
 
     boolean hasUnbackedClaim(Contact replica) {

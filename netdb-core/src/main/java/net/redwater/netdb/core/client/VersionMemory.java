@@ -1,7 +1,10 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -40,10 +43,12 @@ final class VersionMemory {
     private final Environment environment;
     private final NetworkParameters parameters;
     private final Map<Index, Entry> entries = new HashMap<>();
+    private final DelegationMemory delegations;
 
     VersionMemory(Environment environment, NetworkParameters parameters) {
         this.environment = environment;
         this.parameters = parameters;
+        delegations = new DelegationMemory(environment, DelegationMemory.MAX_ENTRY_COUNT);
         environment.storage().load(Storage.Table.VERSIONS, this::loadEntry);
     }
 
@@ -58,6 +63,8 @@ final class VersionMemory {
     private void loadEntry(byte[] key, byte[] value) {
         if (key.length == INDEX_BYTES && value.length == VALUE_BYTES) {
             addEntry(Index.decode(key), value, parameters.getMaxRetentionMillis()).durable = true;
+        } else if (key.length == INDEX_BYTES && value.length == DelegationMemory.VALUE_BYTES) {
+            delegations.loadEntry(Index.decode(key), value);
         } else {
             // The version in a damaged row is lost either way, and must not keep the router from starting.
             environment.storage().delete(Storage.Table.VERSIONS, key);
@@ -104,12 +111,31 @@ final class VersionMemory {
             if (entry == null) {
                 return SeenVersion.NONE;
             }
-            ByteReader reader = new ByteReader(applyMask(entry.value.clone())).skip(Long.BYTES);
+            ByteReader reader =
+                    new ByteReader(applyMask(environment.crypto(), slotKey, entry.value.clone())).skip(Long.BYTES);
             return new SeenVersion(VersionStamp.read(reader), reader.readLong());
         }
 
         /** Makes {@code record}, which must not be older than the highest version, the durable highest version. */
         void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
+            // Both writes start at once, so that concurrent lookups see them and one fsync covers them.
+            List<Boolean> outcomes = new ArrayList<>(2);
+            Storage.WriteCallback outcomeCollector = durable -> {
+                outcomes.add(durable);
+                if (outcomes.size() == 2) {
+                    callback.handleCompletion(!outcomes.contains(false));
+                }
+            };
+            delegations.retireDelegations(slotKey, record, outcomeCollector);
+            saveStamp(record, outcomeCollector);
+        }
+
+        /** Returns whether the identity has seen a later delegation than that of {@code record}, however long ago. */
+        boolean isRetired(SignedRecord record) {
+            return delegations.isRetired(slotKey, record);
+        }
+
+        private void saveStamp(SignedRecord record, Storage.WriteCallback callback) {
             Entry previous = entries.get(index);
             SeenVersion version = SeenVersion.of(record);
             if (previous != null && previous.durable && getHighestVersion().equals(version)) {
@@ -120,8 +146,10 @@ final class VersionMemory {
                 ByteWriter writer = new ByteWriter(VALUE_BYTES)
                         .writeLong(environment.random().nextLong());
                 version.stamp().write(writer);
-                byte[] value =
-                        applyMask(writer.writeLong(version.liveUntilMillis()).toByteArray());
+                byte[] value = applyMask(
+                        environment.crypto(),
+                        slotKey,
+                        writer.writeLong(version.liveUntilMillis()).toByteArray());
                 Entry entry = addEntry(
                         index,
                         value,
@@ -132,18 +160,15 @@ final class VersionMemory {
                 });
             }
         }
-
-        /** A stamp identifies its record, so everything after the value's leading nonce is encrypted. */
-        private byte[] applyMask(byte[] value) {
-            environment
-                    .crypto()
-                    .applyKeystream(
-                            slotKey, new ByteReader(value).readLong(), value, Long.BYTES, value.length - Long.BYTES);
-            return value;
-        }
     }
 
-    private record Index(long high, long low) {
+    /** A stamp identifies its record, so everything after the leading nonce of {@code value} is encrypted, in place. */
+    static byte[] applyMask(CryptoSuite crypto, byte[] slotKey, byte[] value) {
+        crypto.applyKeystream(slotKey, new ByteReader(value).readLong(), value, Long.BYTES, value.length - Long.BYTES);
+        return value;
+    }
+
+    record Index(long high, long low) {
         static Index decode(byte[] bytes) {
             ByteReader reader = new ByteReader(bytes);
             return new Index(reader.readLong(), reader.readLong());

@@ -15,16 +15,11 @@ public sealed interface DirectoryReply {
             ByteReader reader = new ByteReader(payload);
             int code = reader.readU8();
             DirectoryReply reply = switch (code) {
-                case Answer.BASE_CODE, Answer.BASE_CODE + 1, Answer.BASE_CODE + 2, Answer.BASE_CODE + 3 ->
-                    new Answer(
-                            reader.getRemaining() < VersionStamp.BYTES ? VersionStamp.NONE : VersionStamp.read(reader),
-                            code - Answer.BASE_CODE,
-                            reader.getRemaining() > 0 ? Referral.read(reader) : Referral.NONE);
                 case Stored.CODE -> new Stored();
                 case NotReady.CODE -> new NotReady();
                 case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
-                default -> throw new MalformedMessageException("unknown reply code " + code);
+                default -> Answer.read(code, reader);
             };
             reader.requireEnd();
             return reply;
@@ -39,18 +34,65 @@ public sealed interface DirectoryReply {
      * The newest version that the replica holds durably, or {@link VersionStamp#NONE}.
      *
      * @param groupMask the key's groups in which the replica is ready, or none if its table has expired; see {@link ReplicaGroups#isAnswerCounted}
+     * @param timeMillis the replica's wall time, which the constructor truncates to seconds modulo 24 days
      */
-    record Answer(VersionStamp stamp, int groupMask, Referral referral) implements DirectoryReply {
-        private static final int BASE_CODE = 8;
+    record Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis) implements DirectoryReply {
+        /** A flag, the mask and the time. With 3 bytes, the 7 answers to a lookup of a missing key still fit a small cell. */
+        public static final int HEADER_BYTES = 3;
+
+        private static final int FLAG = 0x80;
+        private static final int TIME_BITS = 21;
+        private static final long TIME_PERIOD_MILLIS = 1000L << TIME_BITS;
+
+        public Answer {
+            timeMillis = Math.floorMod(timeMillis, TIME_PERIOD_MILLIS) / 1000 * 1000;
+        }
 
         /** Creates an answer that counts in both groups. */
-        public Answer(VersionStamp stamp) {
-            this(stamp, ReplicaGroups.ALL_GROUPS, Referral.NONE);
+        public Answer(VersionStamp stamp, long timeMillis) {
+            this(stamp, ReplicaGroups.ALL_GROUPS, Referral.NONE, timeMillis);
+        }
+
+        /** Reads what {@link #writeFixedSize} wrote. */
+        public static Answer readFixedSize(ByteReader reader) {
+            return read(
+                    reader.readU8(),
+                    new ByteReader(reader.readBytes(HEADER_BYTES - 1 + VersionStamp.BYTES + Referral.BYTES)));
+        }
+
+        private static Answer read(int code, ByteReader reader) {
+            if (code < FLAG) {
+                throw new MalformedMessageException("unknown reply code " + code);
+            }
+            int header = (code - FLAG) << Short.SIZE | reader.readU16();
+            return new Answer(
+                    reader.getRemaining() < VersionStamp.BYTES ? VersionStamp.NONE : VersionStamp.read(reader),
+                    header >> TIME_BITS,
+                    reader.getRemaining() > 0 ? Referral.read(reader) : Referral.NONE,
+                    header * 1000L);
+        }
+
+        /** Returns whether the replica's clock showed a time from {@code startMillis} to {@code endMillis}, give or take {@code skewMillis}. */
+        public boolean isTimeWithin(long startMillis, long endMillis, long skewMillis) {
+            long earliestMillis = startMillis - skewMillis - 999;
+            return earliestMillis + Math.floorMod(timeMillis - earliestMillis, TIME_PERIOD_MILLIS)
+                    <= endMillis + skewMillis;
+        }
+
+        /** Writes all fields, also those that {@link #encode} omits. */
+        public void writeFixedSize(ByteWriter writer) {
+            stamp.write(writeHeader(writer));
+            referral.write(writer);
+        }
+
+        private ByteWriter writeHeader(ByteWriter writer) {
+            int header = groupMask << TIME_BITS | (int) (timeMillis / 1000);
+            return writer.writeU8(FLAG | header >> Short.SIZE).writeU16(header & 0xffff);
         }
 
         @Override
         public byte[] encode() {
-            ByteWriter writer = new ByteWriter(1 + VersionStamp.BYTES).writeU8(BASE_CODE + groupMask);
+            ByteWriter writer = writeHeader(new ByteWriter(HEADER_BYTES + VersionStamp.BYTES));
             // Most lookups ask for missing keys, and without stamps their response fits a smaller cell.
             if (!stamp.equals(VersionStamp.NONE)) {
                 stamp.write(writer);

@@ -140,7 +140,7 @@ public final class FloodfillServer implements RequestHandler {
         return new Replica(
                 store,
                 readinessTracker,
-                new LookupHandler(environment.metrics(), store, readinessTracker, placement, referralPolicy, attester),
+                new LookupHandler(environment, store, readinessTracker, placement, referralPolicy, attester),
                 new ProxyServer(
                         environment,
                         network,

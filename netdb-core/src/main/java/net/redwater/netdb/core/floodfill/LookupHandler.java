@@ -9,12 +9,15 @@ import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients and proxies with the stamp of the newest durable record, and offers the record as the attachment. */
 final class LookupHandler {
+    private final Clock clock;
     private final RecordStore store;
     private final ReadinessTracker readinessTracker;
     private final Placement placement;
@@ -26,12 +29,14 @@ final class LookupHandler {
     private final Counter notReadyCounter;
 
     LookupHandler(
-            Metrics metrics,
+            Environment environment,
             RecordStore store,
             ReadinessTracker readinessTracker,
             Placement placement,
             ReferralPolicy referralPolicy,
             Attester attester) {
+        Metrics metrics = environment.metrics();
+        clock = environment.clock();
         this.store = store;
         this.readinessTracker = readinessTracker;
         this.placement = placement;
@@ -92,7 +97,7 @@ final class LookupHandler {
         }
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         request.reply(
-                encoder.apply(new DirectoryReply.Answer(stamp, readyGroupMask, referral)),
+                encoder.apply(new DirectoryReply.Answer(stamp, readyGroupMask, referral, clock.getWallTimeMillis())),
                 record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Asks a peer to list the versions in {@code range} that it has committed after {@code cursor}, and that the requester may lack.
  *
  * @param logId names the peer's process, to which {@code cursor} belongs
- * @param coverageRequested whether the reply is to include the peer's {@link Coverage}
+ * @param catchUp whether every page is to list obsolete versions too, and the first to include the peer's {@link Coverage}
  * @param digests the requester's digests of {@code window} for the first page of a session; null for the later ones
  * @param comparison what the first page's reply stated; ignored for that page
  */
@@ -20,7 +20,7 @@ record ReconcileQuery(
         Window window,
         long logId,
         long cursor,
-        boolean coverageRequested,
+        boolean catchUp,
         @Nullable BucketDigests digests,
         Comparison comparison) {
     /**
@@ -88,15 +88,16 @@ record ReconcileQuery(
         window.range.write(writer);
         window.peerRange.write(writer);
         writer.writeLong(window.sinceMillis).writeLong(window.wallTimeMillis).writeLong(window.salt);
-        writer.writeLong(logId)
-                .writeLong(cursor)
-                .writeBoolean(coverageRequested)
-                .writeBoolean(digests != null);
+        writer.writeLong(logId).writeLong(cursor).writeBoolean(catchUp).writeBoolean(digests != null);
         if (digests != null) {
             digests.write(writer);
         }
         comparison.write(writer);
         return writer.toByteArray();
+    }
+
+    boolean isCoverageRequested() {
+        return catchUp && digests != null;
     }
 
     /** Returns whether the query continues a log other than {@code peerLogId}, so that the requester must start over. */

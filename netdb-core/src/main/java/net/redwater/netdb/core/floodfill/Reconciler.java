@@ -54,7 +54,14 @@ final class Reconciler {
         private long logId;
         private long cursor;
         private long sinceMillis;
+
+        /** Only a catch-up lists the versions that are obsolete by the clock, which is that of {@code clockRevision}. */
+        private boolean hasObsoleteVersions;
+
+        private int clockRevision;
     }
+
+    private record Copy(SignedRecord record, long maxRetentionMillis) {}
 
     Reconciler(
             Environment environment,
@@ -99,6 +106,7 @@ final class Reconciler {
         private final Consumer<@Nullable SessionReport> callback;
         private final long startMillis = environment.clock().getMonotonicMillis();
         private final long startWallMillis = environment.clock().getWallTimeMillis();
+        private final int clockRevision = environment.clock().getRevision();
         private final List<StampedKey> listedVersions = new ArrayList<>();
         private final Set<Long> skippedPositions = new HashSet<>();
         private @Nullable Coverage coverage;
@@ -125,7 +133,9 @@ final class Reconciler {
         }
 
         void requestFirstPage() {
-            boolean isResumed = progress.range.covers(range);
+            boolean isResumed = progress.range.covers(range)
+                    && progress.clockRevision == clockRevision
+                    && (progress.hasObsoleteVersions || !coverageRequested);
             ReconcileQuery.Window window = new ReconcileQuery.Window(
                     range,
                     membership.getTable().getRange(peer.getPosition()),
@@ -190,7 +200,7 @@ final class Reconciler {
                             query.window(),
                             reply.logId(),
                             reply.cursor(),
-                            false,
+                            coverageRequested,
                             null,
                             reply.comparison()));
             fetchListedVersions();
@@ -201,7 +211,7 @@ final class Reconciler {
                 throw new MalformedMessageException("the announced attachment is missing");
             }
             ByteReader page = new ByteReader(attachment == null ? new byte[0] : attachment);
-            if (query.coverageRequested()) {
+            if (query.isCoverageRequested()) {
                 coverage = Coverage.decode(page.readSizedBytes());
             }
             while (page.getRemaining() > 0) {
@@ -217,6 +227,8 @@ final class Reconciler {
         private void finishSession(ReconcileReply reply) {
             if (skippedPositions.isEmpty()) {
                 progress.range = range;
+                progress.hasObsoleteVersions = coverageRequested;
+                progress.clockRevision = clockRevision;
                 progress.logId = reply.logId();
                 progress.cursor = reply.cursor();
                 progress.sinceMillis = startWallMillis - parameters.maxClockSkewMillis();
@@ -239,11 +251,15 @@ final class Reconciler {
         }
 
         private void handleRecords(Response.Reply reply) {
-            Map<RoutingKey, SignedRecord> records = new LinkedHashMap<>();
+            Map<RoutingKey, Copy> records = new LinkedHashMap<>();
             ByteReader attachment = new ByteReader(Objects.requireNonNullElse(reply.attachment(), new byte[0]));
             try {
                 do {
-                    readRecord(listedVersions.remove(0), attachment.readSizedBytes(), records);
+                    readRecord(
+                            listedVersions.remove(0),
+                            attachment.readSizedBytes(),
+                            attachment.readU32() * 1000,
+                            records);
                 } while (attachment.getRemaining() > 0 && !listedVersions.isEmpty());
             } catch (MalformedMessageException | InvalidRecordException exception) {
                 callback.accept(null);
@@ -254,19 +270,21 @@ final class Reconciler {
             handleWrite(true);
         }
 
-        private void readRecord(StampedKey version, byte[] bytes, Map<RoutingKey, SignedRecord> records)
+        private void readRecord(
+                StampedKey version, byte[] bytes, long retentionLeftMillis, Map<RoutingKey, Copy> records)
                 throws InvalidRecordException {
             if (bytes.length == 0) {
                 return; // Its retention has ended since the listing.
             }
             try {
-                records.put(
-                        version.routingKey(), admission.admitReplicated(version.routingKey(), version.stamp(), bytes));
+                SignedRecord record = admission.admitCopied(version.routingKey(), version.stamp(), bytes);
+                // A new retention would let replicas pass an obsolete record among them without end.
+                boolean isRetained = parameters.isRetained(
+                        record.getHeader(), environment.clock().getWallTimeMillis());
+                records.put(version.routingKey(), new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis));
             } catch (InvalidRecordException exception) {
                 RejectionReason reason = exception.getReason();
-                if (reason != RejectionReason.FUTURE_DATED
-                        && reason != RejectionReason.LIFETIME_TOO_LONG
-                        && reason != RejectionReason.EXPIRED) {
+                if (reason != RejectionReason.FUTURE_DATED && reason != RejectionReason.LIFETIME_TOO_LONG) {
                     throw exception;
                 }
                 // An honest peer may have admitted it with another clock or an earlier network file.
@@ -274,11 +292,11 @@ final class Reconciler {
             }
         }
 
-        private void writeRecord(RoutingKey routingKey, SignedRecord record) {
+        private void writeRecord(RoutingKey routingKey, Copy copy) {
             // Concurrent sessions may have taken the room since this record was requested.
             if (!skipIfNoRoom(routingKey)) {
                 pendingWriteCount++;
-                store.putRecord(routingKey, record, this::handleWrite);
+                store.putRecord(routingKey, copy.record(), copy.maxRetentionMillis(), this::handleWrite);
             }
         }
 

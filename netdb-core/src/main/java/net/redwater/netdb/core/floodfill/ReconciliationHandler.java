@@ -51,7 +51,7 @@ final class ReconciliationHandler {
         ReconcileQuery.Comparison comparison = query.comparison();
         long cursor = 0;
         if (!query.isOutdated(logId)) {
-            if (query.coverageRequested()) {
+            if (query.isCoverageRequested()) {
                 page.writeSizedBytes(
                         readinessTracker.getCoverage().encode(query.window().range(), MAX_COVERAGE_BYTES));
             }
@@ -81,10 +81,12 @@ final class ReconciliationHandler {
         for (RoutingKey routingKey : query.routingKeys()) {
             SignedRecord record = store.findRecord(routingKey);
             byte[] bytes = record == null ? new byte[0] : record.getBytes();
-            if (attachment.getLength() + Short.BYTES + bytes.length > Request.MAX_BLOB_BYTES) {
+            if (attachment.getLength() + Short.BYTES + bytes.length + Integer.BYTES > Request.MAX_BLOB_BYTES) {
                 break;
             }
-            attachment.writeSizedBytes(bytes);
+            attachment
+                    .writeSizedBytes(bytes)
+                    .writeU32(Math.min(0xffffffffL, (store.getRetentionLeftMillis(routingKey) + 999) / 1000));
         }
         request.reply(new byte[0], attachment.getLength() == 0 ? null : attachment.toByteArray());
     }
@@ -92,7 +94,9 @@ final class ReconciliationHandler {
     /** Fills {@code page}, and returns the sequence number up to which it is complete. */
     private long listVersions(ReconcileQuery query, ReconcileQuery.Comparison comparison, ByteWriter page) {
         ReconcileQuery.Window window = query.window();
-        // A requester whose clock is too far ahead must see the live versions that it would leave out.
+        // A requester whose clock is too far ahead must see the live versions that it would leave out. Both clocks may
+        // be,
+        // so a catch-up leaves out nothing (R7).
         long wallTimeMillis = Math.min(
                 window.wallTimeMillis(), environment.clock().getWallTimeMillis() + parameters.maxClockSkewMillis());
         for (RecordStore.Entry entry : store.getEntriesAfter(query.cursor())) {
@@ -101,7 +105,7 @@ final class ReconciliationHandler {
                     && !BucketDigests.isInBuckets(routingKey, comparison.bucketMask())
                     && window.contains(entry);
             if (!isMatched
-                    && entry.retentionEndMillis() > wallTimeMillis
+                    && (query.catchUp() || entry.retentionEndMillis() > wallTimeMillis)
                     && window.range().contains(routingKey)) {
                 if (page.getLength() + StampedKey.BYTES > Request.MAX_BLOB_BYTES) {
                     return entry.sequence() - 1;

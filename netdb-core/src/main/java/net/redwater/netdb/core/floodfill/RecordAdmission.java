@@ -29,12 +29,18 @@ final class RecordAdmission {
     /** Also admits an expired record, which must keep superseding older versions on every replica (R2). */
     SignedRecord admitReplicated(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        SignedRecord record = requireMatch(routingKey, announcedStamp, validator.validateAuthentic(bytes));
+        SignedRecord record = admitCopied(routingKey, announcedStamp, bytes);
         if (!network.parameters()
                 .isRetained(record.getHeader(), environment.clock().getWallTimeMillis())) {
             throw new InvalidRecordException(RejectionReason.EXPIRED);
         }
         return record;
+    }
+
+    /** Admits a peer's record of any age, because both clocks may be ahead, and a catch-up must not leave it out (R7). */
+    SignedRecord admitCopied(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
+            throws InvalidRecordException {
+        return requireMatch(routingKey, announcedStamp, validator.validateAuthentic(bytes));
     }
 
     private SignedRecord requireMatch(RoutingKey routingKey, VersionStamp announcedStamp, SignedRecord record)

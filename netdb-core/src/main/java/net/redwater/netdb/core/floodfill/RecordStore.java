@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,7 +15,6 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
-import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -43,9 +40,9 @@ final class RecordStore {
     private final Map<RoutingKey, SignedRecord> records = new HashMap<>();
     private final Map<RoutingKey, PendingWrite> pendingWrites = new HashMap<>();
 
-    /** Records of one type have the same retention, so each map's insertion order is also the order of deletion. */
-    private final Map<RecordType, Map<RoutingKey, Entry>> entriesByType = new EnumMap<>(RecordType.class);
-
+    private final Map<RoutingKey, Entry> entriesByKey = new HashMap<>();
+    private final NavigableSet<Entry> entriesByDeletionTime =
+            new TreeSet<>(Comparator.comparingLong(Entry::deletionMillis).thenComparingLong(Entry::sequence));
     private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
     private final NavigableSet<Entry> entriesByPublishTime =
             new TreeSet<>(Comparator.comparingLong(Entry::publishTimeMillis).thenComparingLong(Entry::sequence));
@@ -108,6 +105,14 @@ final class RecordStore {
         return record == null ? VersionStamp.NONE : record.getStamp();
     }
 
+    /** Returns the running time for which the record of {@code routingKey} is still kept, or 0 if there is none. */
+    long getRetentionLeftMillis(RoutingKey routingKey) {
+        Entry entry = entriesByKey.get(routingKey);
+        return entry == null
+                ? 0
+                : Math.max(0, entry.deletionMillis - environment.clock().getRunningMillis());
+    }
+
     Map<RoutingKey, SignedRecord> getRecords() {
         return Collections.unmodifiableMap(records);
     }
@@ -155,6 +160,12 @@ final class RecordStore {
 
     /** Writes a validated record. {@code callback} learns whether it, or a newer version, is durable. */
     void putRecord(RoutingKey routingKey, SignedRecord record, Storage.WriteCallback callback) {
+        putRecord(routingKey, record, Long.MAX_VALUE, callback);
+    }
+
+    /** Keeps the record for at most {@code maxRetentionMillis}, but no shorter than the version that it replaces. */
+    void putRecord(
+            RoutingKey routingKey, SignedRecord record, long maxRetentionMillis, Storage.WriteCallback callback) {
         VersionStamp stamp = record.getStamp();
         if (!stamp.isNewerThan(getStamp(routingKey))) {
             callback.handleCompletion(true);
@@ -175,12 +186,13 @@ final class RecordStore {
         environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), record.getBytes(), durable -> {
             pendingWriteCount--;
             pendingWrites.remove(routingKey, write);
+            assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
             (durable ? storedCounter : failedWriteCounter).increment();
             if (durable && stamp.isNewerThan(getStamp(routingKey))) {
                 if (stamp.version() == getStamp(routingKey).version()) {
                     tiedRecords.put(routingKey, records.get(routingKey));
                 }
-                addDurableRecord(routingKey, record);
+                addDurableRecord(routingKey, record, maxRetentionMillis);
                 commitListeners.forEach(listener -> listener.accept(routingKey));
             }
             write.callbacks.forEach(waiter -> waiter.handleCompletion(durable));
@@ -191,16 +203,15 @@ final class RecordStore {
     private void deleteObsoleteRecords() {
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
         long nowMillis = environment.clock().getRunningMillis();
-        for (Map<RoutingKey, Entry> entries : entriesByType.values()) {
-            List<RoutingKey> obsoleteKeys = entries.values().stream()
-                    .takeWhile(entry -> entry.deletionMillis <= nowMillis)
-                    .map(entry -> entry.version.routingKey())
-                    .filter(routingKey -> !pendingWrites.containsKey(routingKey))
-                    .toList();
-            for (RoutingKey routingKey : obsoleteKeys) {
-                removeRecord(routingKey);
-                environment.storage().delete(Storage.Table.RECORDS, routingKey.toByteArray());
-            }
+        List<RoutingKey> obsoleteKeys = entriesByDeletionTime.stream()
+                .takeWhile(entry -> entry.deletionMillis <= nowMillis)
+                .map(entry -> entry.version.routingKey())
+                .filter(routingKey -> !pendingWrites.containsKey(routingKey))
+                .toList();
+        for (RoutingKey routingKey : obsoleteKeys) {
+            assert getRetentionLeftMillis(routingKey) == 0 : "deleting a record before the end of its retention";
+            removeRecord(routingKey);
+            environment.storage().delete(Storage.Table.RECORDS, routingKey.toByteArray());
         }
         for (byte[] key : damagedKeys) {
             RoutingKey routingKey = key.length == RoutingKey.BYTES ? RoutingKey.read(new ByteReader(key)) : null;
@@ -213,40 +224,51 @@ final class RecordStore {
 
     private void loadRecord(byte[] key, byte[] value) {
         try {
-            addDurableRecord(RoutingKey.read(new ByteReader(key)), SignedRecord.decode(environment.crypto(), value));
+            addDurableRecord(
+                    RoutingKey.read(new ByteReader(key)),
+                    SignedRecord.decode(environment.crypto(), value),
+                    Long.MAX_VALUE);
         } catch (MalformedMessageException exception) {
             damagedKeys.add(key);
         }
     }
 
-    private void addDurableRecord(RoutingKey routingKey, SignedRecord record) {
-        removeRecord(routingKey);
+    private void addDurableRecord(RoutingKey routingKey, SignedRecord record, long maxRetentionMillis) {
+        assert record.getStamp().isNewerThan(getStamp(routingKey)) : "the version of a key must only rise";
         RecordHeader header = record.getHeader();
         long retentionMillis = parameters.getRetentionMillis(header.type());
+        long keptMillis = Math.max(Math.min(retentionMillis, maxRetentionMillis), getRetentionLeftMillis(routingKey));
+        removeRecord(routingKey);
         Entry entry = new Entry(
                 new StampedKey(routingKey, record.getStamp()),
                 ++lastSequence,
                 header.publishTimeMillis(),
                 header.publishTimeMillis() + retentionMillis,
-                environment.clock().getRunningMillis() + retentionMillis);
+                environment.clock().getRunningMillis() + keptMillis);
         records.put(routingKey, record);
-        entriesByType
-                .computeIfAbsent(header.type(), unused -> new LinkedHashMap<>())
-                .put(routingKey, entry);
+        entriesByKey.put(routingKey, entry);
+        entriesByDeletionTime.add(entry);
         entriesBySequence.put(entry.sequence, entry);
         entriesByPublishTime.add(entry);
+        assert areIndexesComplete();
     }
 
     private void removeRecord(RoutingKey routingKey) {
         records.remove(routingKey);
-        for (Map<RoutingKey, Entry> entries : entriesByType.values()) {
-            Entry entry = entries.remove(routingKey);
-            if (entry != null) {
-                entriesBySequence.remove(entry.sequence);
-                entriesByPublishTime.remove(entry);
-            }
+        Entry entry = entriesByKey.remove(routingKey);
+        if (entry != null) {
+            entriesByDeletionTime.remove(entry);
+            entriesBySequence.remove(entry.sequence);
+            entriesByPublishTime.remove(entry);
         }
-        assert records.size() == entriesBySequence.size() && records.size() == entriesByPublishTime.size();
+        assert areIndexesComplete();
+    }
+
+    private boolean areIndexesComplete() {
+        return records.size() == entriesByKey.size()
+                && records.size() == entriesByDeletionTime.size()
+                && records.size() == entriesBySequence.size()
+                && records.size() == entriesByPublishTime.size();
     }
 
     private record PendingWrite(VersionStamp stamp, List<Storage.WriteCallback> callbacks) {}

@@ -293,6 +293,7 @@ public final class Membership implements MembershipView, RequestHandler {
         ProbeReply reply = new ProbeReply(
                 enrollment.isOptedOut() || findSettingsMismatch() != null,
                 context.clock().getSystemTimeMillis(),
+                context.clock().isSystemClockVerified(),
                 enrollment.getClaimedId(),
                 gossipChecksum);
         request.reply(reply.encode(), null);

@@ -102,6 +102,11 @@ public final class NetworkClock implements Clock, Scheduler {
         return verified;
     }
 
+    /** Returns whether the wall time is verified and is the system time. */
+    public boolean isSystemClockVerified() {
+        return isVerified() && correctionMillis == 0;
+    }
+
     @Override
     public int getRevision() {
         getSystemTimeMillis();

@@ -86,7 +86,8 @@ class AttestationCodecTest {
                 new DirectoryReply.Answer(
                         new VersionStamp(random.nextLong(), random.nextLong()),
                         random.nextInt(1, 4),
-                        new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101))),
+                        new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101)),
+                        random.nextLong()),
                 generateBytes(random, CryptoSuite.KEY_BYTES),
                 generateBytes(random, CryptoSuite.SIGNATURE_BYTES));
     }

@@ -20,8 +20,9 @@ import org.junit.jupiter.api.Test;
 
 class AttesterTest {
     private static final long NETWORK_ID = 7;
+    private static final long TIME_MILLIS = 9000;
     private static final DirectoryReply.Answer ANSWER =
-            new DirectoryReply.Answer(new VersionStamp(5, 6), 2, new Referral(7, 80));
+            new DirectoryReply.Answer(new VersionStamp(5, 6), 2, new Referral(7, 80), TIME_MILLIS);
 
     private final CryptoSuite crypto = new TestRecords("service").crypto;
     private final InMemoryNetwork network = new InMemoryNetwork(1, crypto);
@@ -67,9 +68,10 @@ class AttesterTest {
         Attestation signed = requestAttestation(ANSWER).attestation();
 
         for (DirectoryReply.Answer answer : List.of(
-                new DirectoryReply.Answer(VersionStamp.NONE, 2, ANSWER.referral()),
-                new DirectoryReply.Answer(ANSWER.stamp(), ReplicaGroups.ALL_GROUPS, ANSWER.referral()),
-                new DirectoryReply.Answer(ANSWER.stamp(), 2, Referral.NONE))) {
+                new DirectoryReply.Answer(ANSWER.stamp(), 2, ANSWER.referral(), TIME_MILLIS + 1000),
+                new DirectoryReply.Answer(VersionStamp.NONE, 2, ANSWER.referral(), TIME_MILLIS),
+                new DirectoryReply.Answer(ANSWER.stamp(), ReplicaGroups.ALL_GROUPS, ANSWER.referral(), TIME_MILLIS),
+                new DirectoryReply.Answer(ANSWER.stamp(), 2, Referral.NONE, TIME_MILLIS))) {
             Attestation altered = new Attestation(answer, signed.publicKey(), signed.signature());
             assertThat(createAnswer(altered).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica)))
                     .isEmpty();
@@ -86,8 +88,8 @@ class AttesterTest {
 
     @Test
     void intervalAllowsForThePlannedProxiesAtOnce() {
-        DirectoryReply.Answer answer =
-                new DirectoryReply.Answer(VersionStamp.NONE, ReplicaGroups.ALL_GROUPS, new Referral(200, 100));
+        DirectoryReply.Answer answer = new DirectoryReply.Answer(
+                VersionStamp.NONE, ReplicaGroups.ALL_GROUPS, new Referral(200, 100), TIME_MILLIS);
 
         assertThat(200 * 176.0 / requestAttestation(answer).intervalMillis()).isBetween(128 * 0.39, 128 * 0.41);
     }

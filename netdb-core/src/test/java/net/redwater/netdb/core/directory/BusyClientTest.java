@@ -25,7 +25,8 @@ class BusyClientTest {
         closest.subList(0, 3)
                 .forEach(router -> router.handlerOverrides.put(
                         RequestType.LOOKUP,
-                        request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE).encode(), null)));
+                        request -> request.reply(
+                                new DirectoryReply.Answer(VersionStamp.NONE, fixture.getWallMillis()).encode(), null)));
         closest.subList(3, 8).forEach(router -> router.refuseOneQueryAndStop(fixture.clientRouter));
 
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.Busy(700));

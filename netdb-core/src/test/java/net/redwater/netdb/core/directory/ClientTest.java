@@ -21,6 +21,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ClientTest {
@@ -35,6 +36,7 @@ class ClientTest {
             names = {
                 "MALFORMED",
                 "ROLLED_BACK",
+                "FUTURE_DATED",
                 "EXPIRED",
                 "ENTRY_POINTS_EXPIRED",
                 "DELEGATION_SUPERSEDED",
@@ -44,6 +46,37 @@ class ClientTest {
     void refusesAnInvalidRecordThatEveryReplicaServes(RejectionReason reason) {
         serveEverywhere(fixture.records.createInvalid(reason, nowMillis));
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.Rejected(reason));
+    }
+
+    /** The record is authentic, and it may be this router's clock that is wrong. */
+    @Test
+    void futureDatedRecordIsNeitherReturnedNorBlamed() {
+        serveEverywhere(fixture.records.createInvalid(RejectionReason.FUTURE_DATED, nowMillis));
+        assertClockConflict(fixture.lookup());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-3600, false", "-62, false", "-60, true", "60, true", "72, false", "3600, false"})
+    void absenceNeedsReplicasThatShareTheClientsTime(long offsetSeconds, boolean shared) {
+        DirectoryReply.Answer answer =
+                new DirectoryReply.Answer(VersionStamp.NONE, fixture.getWallMillis() + offsetSeconds * 1000);
+        fixture.floodfills
+                .values()
+                .forEach(router -> router.handlerOverrides.put(
+                        RequestType.LOOKUP, request -> request.reply(answer.encode(), null)));
+
+        if (shared) {
+            assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));
+        } else {
+            assertClockConflict(fixture.lookup());
+        }
+    }
+
+    private static void assertClockConflict(OperationResult result) {
+        assertThat(result).isInstanceOfSatisfying(OperationResult.Unavailable.class, unavailable -> {
+            assertThat(unavailable.message()).contains("max_clock_skew");
+            assertThat(unavailable.lastKnown()).isNull();
+        });
     }
 
     @Test
@@ -198,7 +231,8 @@ class ClientTest {
 
     @Test
     void answersThatAreReadyInOnlyOneOfTheirGroupsDoNotReportAbsence() {
-        byte[] answer = new DirectoryReply.Answer(VersionStamp.NONE, 2, Referral.NONE).encode();
+        byte[] answer =
+                new DirectoryReply.Answer(VersionStamp.NONE, 2, Referral.NONE, fixture.getWallMillis()).encode();
         closest.subList(0, 5)
                 .forEach(router ->
                         router.handlerOverrides.put(RequestType.LOOKUP, request -> request.reply(answer, null)));
@@ -277,7 +311,9 @@ class ClientTest {
                 .put(
                         RequestType.LOOKUP,
                         request -> request.reply(
-                                new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0)).encode(), null));
+                                new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), fixture.getWallMillis())
+                                        .encode(),
+                                null));
         fixture.assertFound(2, true);
     }
 

@@ -130,6 +130,10 @@ final class DirectoryFixture {
         return results.get(0);
     }
 
+    long getWallMillis() {
+        return clientRouter.host.getEnvironment().clock().getWallTimeMillis();
+    }
+
     final class Router implements ReadyMembership, TunnelPool {
         final TestHost host = network.addHost();
         final RouterIdentity identity =
@@ -182,7 +186,8 @@ final class DirectoryFixture {
         void serveRecord(SignedRecord record) {
             handlerOverrides.put(
                     RequestType.LOOKUP,
-                    request -> request.reply(new DirectoryReply.Answer(record.getStamp()).encode(), record.getBytes()));
+                    request -> request.reply(
+                            new DirectoryReply.Answer(record.getStamp(), getWallMillis()).encode(), record.getBytes()));
         }
 
         @Override

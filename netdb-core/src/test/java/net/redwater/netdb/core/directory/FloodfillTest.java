@@ -243,7 +243,10 @@ class FloodfillTest {
         int expectedGroupMask =
                 fixture.table.getReplicas(fixture.routingKey).getGroupMask(replica.contact.getPosition());
         assertThat(fixture.query(replica))
-                .isEqualTo(new DirectoryReply.Answer(expectedStamp, expectedGroupMask, Referral.NONE));
+                .usingRecursiveComparison()
+                .ignoringFields("timeMillis")
+                .withStrictTypeChecking()
+                .isEqualTo(new DirectoryReply.Answer(expectedStamp, expectedGroupMask, Referral.NONE, 0));
     }
 
     private static void putDurableRecord(

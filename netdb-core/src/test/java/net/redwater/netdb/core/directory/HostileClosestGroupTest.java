@@ -39,8 +39,9 @@ class HostileClosestGroupTest {
     void attachmentsOfFasterSybilsDoNotDisplaceTheRecord() {
         // An answer that does not count is asked for again, and the attachment of one that claims no version proves no
         // fault.
-        overrideLookups(request ->
-                request.reply(new DirectoryReply.Answer(VersionStamp.NONE, 2, Referral.NONE).encode(), new byte[100]));
+        overrideLookups(request -> request.reply(
+                new DirectoryReply.Answer(VersionStamp.NONE, 2, Referral.NONE, fixture.getWallMillis()).encode(),
+                new byte[100]));
         seniors.forEach(senior -> senior.handlerOverrides.put(
                 RequestType.LOOKUP,
                 request -> senior.host
@@ -79,7 +80,8 @@ class HostileClosestGroupTest {
 
     @Test
     void absenceIsNotReportedWithoutThreeSeniors() {
-        overrideLookups(request -> request.reply(new DirectoryReply.Answer(VersionStamp.NONE).encode(), null));
+        overrideLookups(request ->
+                request.reply(new DirectoryReply.Answer(VersionStamp.NONE, fixture.getWallMillis()).encode(), null));
         crashSeniors(8);
 
         assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);

@@ -68,7 +68,8 @@ class ProxiedLookupTest extends ProxyTestBase {
     void replicasThatAttestToAnUnbackedVersionDoNotSpoilTheBatch() {
         fixture.publish(1);
         refuseLookups(replicas);
-        DirectoryReply.Answer claim = new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0));
+        DirectoryReply.Answer claim =
+                new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), fixture.getWallMillis());
         for (DirectoryFixture.Router replica : fixture.getClosest().subList(0, 2)) {
             attestAnswer(replica, claim, new byte[200]);
         }
@@ -81,7 +82,7 @@ class ProxiedLookupTest extends ProxyTestBase {
         fixture.publish(1);
         keepKeyHot();
         refuseLookups(replicas);
-        byte[] claim = new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0)).encode();
+        byte[] claim = new DirectoryReply.Answer(new VersionStamp(Long.MAX_VALUE, 0), fixture.getWallMillis()).encode();
         List<DirectoryFixture.Router> liar = fixture.getClosest().subList(0, 1);
         overrideHandlers(liar, RequestType.LOOKUP, request -> request.reply(claim, null));
         overrideHandlers(liar, RequestType.ATTEST, request -> {});
@@ -99,7 +100,9 @@ class ProxiedLookupTest extends ProxyTestBase {
         fixture.getClosest()
                 .subList(0, 2)
                 .forEach(replica -> attestAnswer(
-                        replica, new DirectoryReply.Answer(VersionStamp.NONE, 2, new Referral(1, 1)), null));
+                        replica,
+                        new DirectoryReply.Answer(VersionStamp.NONE, 2, new Referral(1, 1), fixture.getWallMillis()),
+                        null));
 
         Response response = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
 

@@ -53,7 +53,10 @@ abstract class ProxyTestBase {
             attestAnswer(
                     replica,
                     new DirectoryReply.Answer(
-                            record == null ? VersionStamp.NONE : record.getStamp(), ReplicaGroups.ALL_GROUPS, referral),
+                            record == null ? VersionStamp.NONE : record.getStamp(),
+                            ReplicaGroups.ALL_GROUPS,
+                            referral,
+                            fixture.getWallMillis()),
                     record == null ? null : record.getBytes());
         }
         referLookups(replicas);
@@ -61,6 +64,7 @@ abstract class ProxyTestBase {
         lookup(client);
     }
 
+    /** Makes {@code replica} attest to {@code answer}, each time with its current time. */
     static void attestAnswer(DirectoryFixture.Router replica, DirectoryReply.Answer answer, byte[] record) {
         Attester attester = new Attester(
                 replica.host.getEnvironment(),
@@ -71,7 +75,13 @@ abstract class ProxyTestBase {
         replica.handlerOverrides.put(RequestType.ATTEST, request -> {
             AttestQuery query = AttestQuery.decode(request.getPayload());
             request.reply(
-                    attester.createReply(query.challenge(), answer),
+                    attester.createReply(
+                            query.challenge(),
+                            new DirectoryReply.Answer(
+                                    answer.stamp(),
+                                    answer.groupMask(),
+                                    answer.referral(),
+                                    replica.host.getEnvironment().clock().getWallTimeMillis())),
                     answer.stamp().isNewerThan(query.knownStamp()) ? record : null);
         });
     }
@@ -126,7 +136,9 @@ abstract class ProxyTestBase {
                 routers,
                 RequestType.LOOKUP,
                 request -> request.reply(
-                        new DirectoryReply.Answer(VersionStamp.NONE, ReplicaGroups.ALL_GROUPS, referral).encode(),
+                        new DirectoryReply.Answer(
+                                        VersionStamp.NONE, ReplicaGroups.ALL_GROUPS, referral, fixture.getWallMillis())
+                                .encode(),
                         null));
     }
 

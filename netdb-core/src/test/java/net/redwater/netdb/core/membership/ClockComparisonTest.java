@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockComparisonTest {
     private static final int PEER_COUNT = 24;
+    private static final int MAJORITY_COUNT = 13;
     private static final long MAX_SKEW_MILLIS = 60_000;
     private static final long HOUR_MILLIS = 3_600_000;
 
@@ -36,25 +37,49 @@ class ClockComparisonTest {
     }
 
     @Test
-    void moreThanOneThirdOfTheProbedPeersMustConfirmTheSystemClock() {
-        for (int replyCount = 0; replyCount <= PEER_COUNT; replyCount++) {
-            ClockComparison comparison = new ClockComparison(Collections.nCopies(replyCount, -HOUR_MILLIS), 0);
-            assertThat(comparison.confirmsSystemClock(HOUR_MILLIS, MAX_SKEW_MILLIS, PEER_COUNT))
-                    .isEqualTo(3 * replyCount > PEER_COUNT);
-            assertThat(comparison.confirmsSystemClock(2 * HOUR_MILLIS, MAX_SKEW_MILLIS, PEER_COUNT))
-                    .isFalse();
+    void silentPeersLeaveTheDecisionToAMajorityOrToOverAThirdWithVerifiedClocks() {
+        for (int agreeingCount = 0; agreeingCount <= PEER_COUNT; agreeingCount++) {
+            for (int verifiedCount = 0; verifiedCount <= agreeingCount; verifiedCount++) {
+                ClockComparison comparison = new ClockComparison(
+                        Collections.nCopies(agreeingCount, -HOUR_MILLIS),
+                        Collections.nCopies(verifiedCount, -HOUR_MILLIS),
+                        PEER_COUNT,
+                        MAJORITY_COUNT,
+                        PEER_COUNT - agreeingCount,
+                        0);
+                assertThat(comparison.confirmsAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
+                        .isEqualTo(2 * agreeingCount > PEER_COUNT || 3 * verifiedCount > PEER_COUNT);
+                assertThat(comparison.confirmsAdjustment(2 * HOUR_MILLIS, MAX_SKEW_MILLIS))
+                        .isFalse();
+                assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS).isPresent())
+                        .as("adoption of the median")
+                        .isEqualTo(2 * agreeingCount > PEER_COUNT);
+            }
         }
     }
 
     @Test
+    void fastHalfOfThePeersNeitherConfirmsNorSetsATime() {
+        List<Long> lies = Collections.nCopies(16, -HOUR_MILLIS);
+        List<Long> firstReplies = new ArrayList<>(lies);
+        firstReplies.addAll(Collections.nCopies(8, 0L));
+        ClockComparison comparison = new ClockComparison(firstReplies, firstReplies, 32, 17, 0, 0);
+
+        assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).isEmpty();
+        assertThat(comparison.findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS)).isEmpty();
+        assertThat(comparison.isComplete()).isFalse();
+    }
+
+    @Test
     void scatteredPeersWithinTheSkewLeaveTheClockAlone() {
-        ClockComparison comparison = new ClockComparison(List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), 0);
+        ClockComparison comparison =
+                new ClockComparison(List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, 3, 0, 0);
         assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).hasValue(0);
     }
 
     private static ClockComparison compare(long honestOffsetMillis, int liarCount, long liarOffsetMillis) {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(PEER_COUNT - liarCount, honestOffsetMillis));
         offsets.addAll(Collections.nCopies(liarCount, liarOffsetMillis));
-        return new ClockComparison(offsets, 0);
+        return new ClockComparison(offsets, offsets, PEER_COUNT, MAJORITY_COUNT, 0, 0);
     }
 }

@@ -47,7 +47,8 @@ class HostileMembershipTest {
                 recipients.add(request.getSource());
             }
             request.reply(
-                    new ProbeReply(false, cluster.getWallMillis(), 0, 1).encode(), probe ? null : gossip.encode());
+                    new ProbeReply(false, cluster.getWallMillis(), true, 0, 1).encode(),
+                    probe ? null : gossip.encode());
         };
         cluster.getRouters(0, 3)
                 .forEach(router -> router.overrideHandler(liar, MembershipMessage.PROBE, MembershipMessage.GET_GOSSIP));
@@ -187,7 +188,8 @@ class HostileMembershipTest {
     private byte[] announceLive(MembershipRouter router, Member member) {
         router.overrideHandler(
                 request -> request.reply(
-                        new ProbeReply(false, cluster.getWallMillis(), member.computeId(crypto), 0).encode(), null),
+                        new ProbeReply(false, cluster.getWallMillis(), true, member.computeId(crypto), 0).encode(),
+                        null),
                 MembershipMessage.PROBE);
         List<Response.Reply> replies = new ArrayList<>();
         byte[] payload = createAnnouncePayload(router.getIdentity(), member);

@@ -40,6 +40,7 @@ final class LyingVoter implements RequestHandler {
                                         Vote.Freshness.FRESH,
                                         false,
                                         cluster.getWallMillis(),
+                                        true,
                                         roster.getDigest(),
                                         roster.getPageCount(),
                                         0)

@@ -65,7 +65,8 @@ class MassJoinTest {
                 .getTrustedRoster(
                         cluster.getNetwork().getCrypto(),
                         cluster.getDefinition().founders());
-        byte[] vote = new Vote(Vote.Freshness.FRESH, true, cluster.getWallMillis(), roster.getDigest(), 1, 0).encode();
+        byte[] vote =
+                new Vote(Vote.Freshness.FRESH, true, cluster.getWallMillis(), true, roster.getDigest(), 1, 0).encode();
         seeds.forEach(
                 seed -> seed.start().overrideHandler(request -> request.reply(vote, null), MembershipMessage.POLL));
 

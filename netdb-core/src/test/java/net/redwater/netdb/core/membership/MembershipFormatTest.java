@@ -84,10 +84,11 @@ class MembershipFormatTest {
                 List.of(Vote.Freshness.values()).get(Math.floorMod(second, 3)),
                 flag,
                 millis,
+                !flag,
                 new Digest(first, second),
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
                 2);
-        ProbeReply reply = new ProbeReply(flag, millis, first, second);
+        ProbeReply reply = new ProbeReply(flag, millis, !flag, first, second);
         Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis)));
 
         assertThat(Vote.decode(vote.encode())).isEqualTo(vote);

@@ -130,8 +130,12 @@ final class HostileFloodfill {
     }
 
     /** Every hostile answer carries a false referral too. */
-    private static DirectoryReply.Answer createAnswer(VersionStamp stamp) {
-        return new DirectoryReply.Answer(stamp, ReplicaGroups.ALL_GROUPS, new Referral(Referral.MAX_PROXY_COUNT, 100));
+    private DirectoryReply.Answer createAnswer(VersionStamp stamp) {
+        return new DirectoryReply.Answer(
+                stamp,
+                ReplicaGroups.ALL_GROUPS,
+                new Referral(Referral.MAX_PROXY_COUNT, 100),
+                environment.clock().getWallTimeMillis());
     }
 
     private void handleStore(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {

@@ -51,7 +51,8 @@ final class HostileProxy {
         if (mode == MisbehaviorMode.NOT_FOUND) {
             List<Attestation> denials = answer.attestations().stream()
                     .map(attestation -> new Attestation(
-                            new DirectoryReply.Answer(VersionStamp.NONE),
+                            new DirectoryReply.Answer(
+                                    VersionStamp.NONE, attestation.answer().timeMillis()),
                             attestation.publicKey(),
                             attestation.signature()))
                     .toList();

@@ -65,7 +65,12 @@ enum Defect implements NodeCustomizer {
                     handler -> request -> handler.handleRequest(new ForwardingRequest(request) {
                         @Override
                         public void refuse(byte[] payload) {
-                            reply(new DirectoryReply.Answer(VersionStamp.NONE).encode(), null);
+                            reply(
+                                    new DirectoryReply.Answer(
+                                                    VersionStamp.NONE,
+                                                    environment.clock().getWallTimeMillis())
+                                            .encode(),
+                                    null);
                         }
                     }));
         }

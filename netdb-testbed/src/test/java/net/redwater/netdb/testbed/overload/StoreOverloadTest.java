@@ -124,15 +124,15 @@ class StoreOverloadTest {
         fixture.network.advanceTime(1000);
 
         assertThat(queryReplica(fixture, replica, getRoutingKey(fixture, victim)))
-                .isEqualTo(new DirectoryReply.Answer(saved.record().getStamp()));
+                .isEqualTo(new DirectoryReply.Answer(saved.record().getStamp(), 0));
         assertThat(queryReplica(fixture, replica, new RoutingKey(1, 2)))
-                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE));
+                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, 0));
         assertThat(queryReplica(
                         fixture,
                         replica,
                         flood.confirmations.keySet().iterator().next()))
                 .as("reply for a key that it never acknowledged")
-                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE));
+                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, 0));
     }
 
     @Test
@@ -146,7 +146,7 @@ class StoreOverloadTest {
 
         assertThat(replica.getNode().getStoredRecords()).hasSize(100);
         assertThat(queryReplica(fixture, replica, new RoutingKey(1, 2)))
-                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE));
+                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, 0));
         assertThat(flood.confirmations.keySet())
                 .filteredOn(routingKey -> flood.confirmations.get(routingKey).size() >= 6
                         && !replica.getNode().getStoredRecords().containsKey(routingKey))
@@ -219,9 +219,13 @@ class StoreOverloadTest {
                 .getRoutingKeyAt(network.getCrypto(), service.address().getKey(), network.getTimeMillis());
     }
 
+    /** Returns the reply, with the time of an answer set to 0. */
     private static DirectoryReply queryReplica(LimitedNetwork fixture, SimulatedRouter replica, RoutingKey routingKey) {
-        return sendQuery(
+        DirectoryReply reply = sendQuery(
                 fixture, fixture.relays.get(0), replica, new LookupQuery(routingKey, VersionStamp.NONE).encode());
+        return reply instanceof DirectoryReply.Answer answer
+                ? new DirectoryReply.Answer(answer.stamp(), answer.groupMask(), answer.referral(), 0)
+                : reply;
     }
 
     private static DirectoryReply sendQuery(

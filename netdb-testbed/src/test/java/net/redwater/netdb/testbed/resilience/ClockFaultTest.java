@@ -80,6 +80,8 @@ class ClockFaultTest {
         assertSaved(publisher, service, body);
         reader.stepClock(-2 * MINUTE_MILLIS);
         network.advanceTime(11 * MINUTE_MILLIS + 5000);
+        assertUnavailable(reader.lookup(service.address()), "behind the network's");
+        network.advanceTime(MINUTE_MILLIS);
         assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.NotFound.class);
     }
 

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
@@ -104,7 +102,7 @@ public final class RosterPoll {
     private final Consumer<Result> callback;
     private final long startMonotonicMillis;
     private final Priority priority;
-    private final Function<Stream<Long>, ClockComparison> clockComparator;
+    private final ClockComparison.Start clockStart;
     private final Consumer<ClockComparison> clockListener;
     private final Queue<VoteTally.Ballot> unknownBallots = new ArrayDeque<>();
     private final Map<VoteTally.Ballot, RosterDownload> downloads = new LinkedHashMap<>();
@@ -127,7 +125,7 @@ public final class RosterPoll {
         versions.forEach(tally::addRoster);
         startMonotonicMillis = context.getMonotonicMillis();
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;
-        clockComparator = ClockComparison.begin(context.clock());
+        clockStart = new ClockComparison.Start(context.clock());
     }
 
     public void start(PeerSample sample, Requirement requirement, int timeoutMillis) {
@@ -137,17 +135,20 @@ public final class RosterPoll {
         }
         ByteWriter payload = context.createPollWriter(bases.size());
         bases.forEach(base -> payload.writeLong(base.getDigest().high()));
-        // A large sample nearly always includes a dead peer, whose vote is not worth a timeout.
-        int peerCount = sample.peers().size();
-        int replyCount = Math.max(RosterRefresher.NARROW_PEER_COUNT, peerCount - peerCount / 4);
         request = context.sendToAll(
                 sample.peers(),
                 payload.toByteArray(),
-                replyCount,
+                getReplyCount(sample),
                 timeoutMillis,
                 priority,
                 response -> handleResponse(
                         response, sample, requirement, context.wasStalled(startMonotonicMillis, timeoutMillis)));
+    }
+
+    /** A large sample nearly always includes a dead peer, whose vote is not worth a timeout. */
+    private static int getReplyCount(PeerSample sample) {
+        int peerCount = sample.peers().size();
+        return Math.max(RosterRefresher.NARROW_PEER_COUNT, peerCount - peerCount / 4);
     }
 
     /** Cancels the poll and returns true, unless it has its votes and is downloading. */
@@ -164,8 +165,12 @@ public final class RosterPoll {
             finishPoll(null);
             return;
         }
-        clockListener.accept(clockComparator.apply(
-                votes.stream().map(received -> received.vote().wallMillis())));
+        clockListener.accept(clockStart.compareTimes(
+                sample,
+                votes.stream().map(ReceivedVote::vote).toList(),
+                sample.wereAllAwaited(
+                        getReplyCount(sample),
+                        response.replies().size() + response.refusals().size())));
         votes.removeIf(received -> received.vote().freshness() == Vote.Freshness.CUT_OFF);
         List<ReceivedVote> freshVotes = votes.stream()
                 .filter(received -> received.vote().freshness() == Vote.Freshness.FRESH)

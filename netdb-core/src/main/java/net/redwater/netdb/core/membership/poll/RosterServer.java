@@ -59,6 +59,7 @@ public final class RosterServer {
                 getFreshness(),
                 recordPolls(1),
                 context.clock().getSystemTimeMillis(),
+                context.clock().isSystemClockVerified(),
                 roster.getDigest(),
                 roster.getPageCount(),
                 baseIndex);

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -16,12 +17,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply to a poll.
  *
- *
  * @param overloaded whether the voter gets so many polls that new routers should wait
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  */
 public record Vote(
-        Freshness freshness, boolean overloaded, long wallMillis, Digest rosterDigest, int pageCount, int baseIndex) {
+        Freshness freshness,
+        boolean overloaded,
+        long wallMillis,
+        boolean clockVerified,
+        Digest rosterDigest,
+        int pageCount,
+        int baseIndex)
+        implements PeerTime {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
         STALE,
@@ -38,6 +45,7 @@ public record Vote(
                 FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1)),
                 reader.readBoolean(),
                 Member.readTime(reader),
+                reader.readBoolean(),
                 Digest.read(reader),
                 reader.readU16(),
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1));
@@ -61,7 +69,8 @@ public record Vote(
                 .write(new ByteWriter()
                         .writeU8(FRESHNESS_VALUES.indexOf(freshness))
                         .writeBoolean(overloaded)
-                        .writeLong(wallMillis))
+                        .writeLong(wallMillis)
+                        .writeBoolean(clockVerified))
                 .writeU16(pageCount)
                 .writeU8(baseIndex)
                 .toByteArray();

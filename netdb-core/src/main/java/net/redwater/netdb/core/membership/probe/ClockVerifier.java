@@ -1,8 +1,6 @@
 package net.redwater.netdb.core.membership.probe;
 
 import java.util.OptionalLong;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.ClockComparison;
@@ -26,6 +24,9 @@ public final class ClockVerifier {
 
     /** Probes are repeated with fewer peers, since the usual cause is that this router is offline. */
     private static final int RECONNECTION_PEER_COUNT = 3;
+
+    /** The size of the poll with which a router that has a stored table starts. */
+    private static final int MIN_REPLICA_PEER_COUNT = 15;
 
     private final MembershipContext context;
     private final NetworkClock clock;
@@ -52,18 +53,31 @@ public final class ClockVerifier {
 
     /** Checks the clock against the voters of a poll. */
     public void handlePollComparison(ClockComparison comparison) {
-        if (probing || comparison.offsetsMillis().isEmpty()) {
+        if (comparison.offsetsMillis().isEmpty() || (probing && everVerified)) {
             return;
         }
-        if (!comparison.confirmsAdjustment(0, getMaxSkewMillis())) {
+        if (comparison.disputesAdjustment(0, getMaxSkewMillis())) {
             startProbing();
             return;
         }
         recordSamples(comparison, 0);
-        if (!everVerified) {
+        if (everVerified) {
+            return;
+        }
+        if (comparison.confirmsAdjustment(0, getMaxSkewMillis()) && isSampleSufficient(comparison)) {
             everVerified = true;
             clock.adjustTime(0, 0);
+        } else if (comparison.offsetsMillis().size() >= 2 || local.isRestartedMember()) {
+            // With fewer votes the poll fails and is repeated, which costs the floodfills less than a probe.
+            startProbing();
         }
+    }
+
+    /** The replicas check a reader's time. Nothing else checks a replica's, so a few seeds must not verify it. */
+    private boolean isSampleSufficient(ClockComparison comparison) {
+        return !local.isRestartedMember()
+                || comparison.peerCount()
+                        >= Math.min(MIN_REPLICA_PEER_COUNT, local.getRoster().size() - 1);
     }
 
     private void startProbing() {
@@ -71,42 +85,36 @@ public final class ClockVerifier {
             probing = true;
             backoff.reset();
             // After the poll in progress has updated the roster.
-            context.schedule(0, this::probeClocks);
+            context.schedule(0, () -> probeClocks(false));
         }
     }
 
-    private void probeClocks() {
+    /** Three quarters of the replies usually decide. If they do not, the probe is repeated with {@code awaitsAll}. */
+    private void probeClocks(boolean awaitsAll) {
         PeerSample sample = drawPeers(Request.MAX_TARGETS);
         int peerCount = sample.peers().size();
-        Function<Stream<Long>, ClockComparison> comparator = ClockComparison.begin(clock);
+        int awaitedCount = awaitsAll ? peerCount : peerCount - peerCount / 4;
+        ClockComparison.Start start = new ClockComparison.Start(clock);
         prober.probePeers(
                 sample.peers(),
-                peerCount - peerCount / 4,
-                result -> handleProbeComparison(
-                        comparator.apply(result.replies().values().stream().map(ProbeReply::wallMillis)), sample));
+                awaitedCount,
+                result -> handleProbeComparison(start.compareTimes(
+                        sample,
+                        result.replies().values(),
+                        sample.wereAllAwaited(
+                                awaitedCount,
+                                result.replies().size() + result.busyPositions().size()))));
     }
 
-    private void handleProbeComparison(ClockComparison comparison, PeerSample sample) {
-        OptionalLong adjustment = OptionalLong.empty();
-        if (comparison.offsetsMillis().size() >= sample.getMajorityCount()) {
-            adjustment = comparison.findAdjustment(-clock.getCorrectionMillis(), getMaxSkewMillis());
-        } else if (comparison.confirmsAdjustment(0, getMaxSkewMillis())) {
-            // A minority cannot move the wall time far, but a short suspend must not leave it behind the system clock.
-            long systemAdjustmentMillis = -clock.getCorrectionMillis();
-            adjustment = OptionalLong.of(
-                    comparison.confirmsAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
-                            ? systemAdjustmentMillis
-                            : 0);
-        } else if (!clock.isVerified()
-                && comparison.confirmsSystemClock(
-                        -clock.getCorrectionMillis(),
-                        getMaxSkewMillis(),
-                        sample.peers().size())) {
-            // After a long suspend during an outage of most floodfills.
-            adjustment = OptionalLong.of(-clock.getCorrectionMillis());
-        }
+    private void handleProbeComparison(ClockComparison comparison) {
+        long systemAdjustmentMillis = -clock.getCorrectionMillis();
+        OptionalLong adjustment = comparison.findAdjustment(systemAdjustmentMillis, getMaxSkewMillis());
         if (adjustment.isPresent()) {
             adjustClock(comparison, adjustment.getAsLong());
+        } else if (!comparison.isComplete()) {
+            probeClocks(true);
+        } else if (!clock.isVerified() && everVerified && isStepNegligible(comparison, systemAdjustmentMillis)) {
+            adjustClock(comparison, systemAdjustmentMillis);
         } else if (clock.isVerified()) {
             probing = false;
         } else {
@@ -114,20 +122,25 @@ public final class ClockVerifier {
         }
     }
 
+    /** The system clock agrees with the time that was verified before, so it is right whether it stepped or was suspended. */
+    private boolean isStepNegligible(ClockComparison comparison, long systemAdjustmentMillis) {
+        return Math.abs(systemAdjustmentMillis) <= getMaxSkewMillis() / 2
+                && !comparison.offsetsMillis().isEmpty()
+                && !comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis());
+    }
+
     private void waitForConnection() {
         prober.probePeers(drawPeers(RECONNECTION_PEER_COUNT).peers(), 1, result -> {
             if (result.replies().isEmpty()) {
                 context.schedule(INITIAL_RETRY_MILLIS, this::waitForConnection);
             } else {
-                probeClocks();
+                probeClocks(false);
             }
         });
     }
 
     private void adjustClock(ClockComparison comparison, long adjustmentMillis) {
-
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
-
         clock.adjustTime(adjustmentMillis, everVerified ? peerGainMillis : 0);
         context.clockOffsets().clearSamples();
         recordSamples(comparison, adjustmentMillis);

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.probe;
 
 import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
@@ -11,11 +12,16 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param memberId the ID of the entry that the router claims, or 0
  * @param gossipChecksum a checksum of the router's {@link Gossip}, or 0 if that is empty
  */
-public record ProbeReply(boolean optedOut, long wallMillis, long memberId, long gossipChecksum) {
+public record ProbeReply(boolean optedOut, long wallMillis, boolean clockVerified, long memberId, long gossipChecksum)
+        implements PeerTime {
     public static ProbeReply decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        ProbeReply reply =
-                new ProbeReply(reader.readBoolean(), Member.readTime(reader), reader.readLong(), reader.readLong());
+        ProbeReply reply = new ProbeReply(
+                reader.readBoolean(),
+                Member.readTime(reader),
+                reader.readBoolean(),
+                reader.readLong(),
+                reader.readLong());
         reader.requireEnd();
         return reply;
     }
@@ -24,6 +30,7 @@ public record ProbeReply(boolean optedOut, long wallMillis, long memberId, long 
         return new ByteWriter()
                 .writeBoolean(optedOut)
                 .writeLong(wallMillis)
+                .writeBoolean(clockVerified)
                 .writeLong(memberId)
                 .writeLong(gossipChecksum)
                 .toByteArray();

@@ -1,68 +1,95 @@
 package net.redwater.netdb.core.membership.state;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.runtime.Clock;
 
 /**
- * The system clocks of distinct peers, compared with the local wall time by one request.
+ * The system clocks of distinct peers, compared with the local wall time by one request. Every threshold is a share of the peers
+ * that were asked, so neither an outage nor fast replies give a few wrong clocks more weight.
  *
  * @param offsetsMillis the wall time when the request was sent minus each peer's time
+ * @param verifiedOffsetsMillis the offsets of the peers whose own clocks are verified
+ * @param majorityCount how many peers are a majority of the sample
+ * @param silentCount the peers that gave no time until the timeout. One that was not awaited counts as disagreeing.
  * @param roundTripMillis the duration of the request, by which an offset may be too low
  */
-public record ClockComparison(List<Long> offsetsMillis, long roundTripMillis) {
+public record ClockComparison(
+        List<Long> offsetsMillis,
+        List<Long> verifiedOffsetsMillis,
+        int peerCount,
+        int majorityCount,
+        int silentCount,
+        long roundTripMillis) {
+    public ClockComparison {
+        assert verifiedOffsetsMillis.size() <= offsetsMillis.size() && offsetsMillis.size() + silentCount <= peerCount;
+    }
 
-    /** Notes the time at which a request is sent. The function takes the peers' times when its response arrives. */
-    public static Function<Stream<Long>, ClockComparison> begin(Clock clock) {
-        long startMillis = clock.getWallTimeMillis();
-        int revision = clock.getRevision();
-        return peerTimesMillis -> {
+    /** The local time at which a request was sent. */
+    public static final class Start {
+        private final Clock clock;
+        private final long startMillis;
+        private final int revision;
+
+        public Start(Clock clock) {
+            this.clock = clock;
+            startMillis = clock.getWallTimeMillis();
+            revision = clock.getRevision();
+        }
+
+        /** {@code allAwaited} is false if the request ended before its timeout, with replies outstanding. */
+        public ClockComparison compareTimes(
+                PeerSample sample, Collection<? extends PeerTime> replies, boolean allAwaited) {
             long roundTripMillis = clock.getWallTimeMillis() - startMillis;
             // After a step, a suspend or a pause it is unknown when the peers read their clocks.
             boolean comparable = clock.getRevision() == revision && roundTripMillis <= 2L * Request.MAX_TIMEOUT_MILLIS;
+            List<PeerTime> times = comparable ? List.copyOf(replies) : List.of();
+            int peerCount = sample.peers().size();
             return new ClockComparison(
-                    comparable
-                            ? peerTimesMillis
-                                    .map(millis -> startMillis - millis)
-                                    .toList()
-                            : List.of(),
+                    times.stream().map(this::getOffsetMillis).toList(),
+                    times.stream()
+                            .filter(PeerTime::clockVerified)
+                            .map(this::getOffsetMillis)
+                            .toList(),
+                    peerCount,
+                    sample.getMajorityCount(),
+                    allAwaited ? peerCount - times.size() : 0,
                     roundTripMillis);
-        };
+        }
+
+        private long getOffsetMillis(PeerTime time) {
+            return startMillis - time.wallMillis();
+        }
     }
 
     /**
-     * Returns whether at least half of the peers agree with the wall time plus {@code adjustmentMillis}. Each clock may be off
-     * by half of the skew, and by up to all of it where the peers are too scattered for their median to be exact.
+     * Returns whether the peers confirm the wall time plus {@code adjustmentMillis}. That takes a majority of the sample, or over a
+     * third of it with verified clocks if fewer disagree. A third is more than may be hostile, and an honest peer is verified only
+     * by the same rule, so a time spreads only after a majority has shown it.
      */
     public boolean confirmsAdjustment(long adjustmentMillis, long maxSkewMillis) {
+        if (offsetsMillis.isEmpty()) {
+            return false;
+        }
+        long toleranceMillis = getToleranceMillis(maxSkewMillis);
+        long agreeingCount = countAgreeing(offsetsMillis, adjustmentMillis, toleranceMillis);
+        return agreeingCount >= majorityCount
+                || (2 * agreeingCount > peerCount - silentCount
+                        && 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, toleranceMillis) > peerCount);
+    }
+
+    /** Returns whether most replies disagree with the wall time plus {@code adjustmentMillis}. */
+    public boolean disputesAdjustment(long adjustmentMillis, long maxSkewMillis) {
         return !offsetsMillis.isEmpty()
-                && 2 * countAgreeing(adjustmentMillis, getToleranceMillis(maxSkewMillis)) >= offsetsMillis.size();
-    }
-
-    /**
-     * Returns whether the replies confirm the system time, which is the wall time plus {@code systemAdjustmentMillis}, and more
-     * than a third of all {@code probedPeerCount} peers agree with it. That is more than may be hostile, so the others may be
-     * silent.
-     */
-    public boolean confirmsSystemClock(long systemAdjustmentMillis, long maxSkewMillis, int probedPeerCount) {
-        return confirmsAdjustment(systemAdjustmentMillis, maxSkewMillis)
-                && 3 * countAgreeing(systemAdjustmentMillis, getToleranceMillis(maxSkewMillis)) > probedPeerCount;
-    }
-
-    private long getToleranceMillis(long maxSkewMillis) {
-        long medianMillis = getMedian(offsetsMillis);
-        long deviationMillis = getMedian(offsetsMillis.stream()
-                .map(offset -> Math.abs(offset - medianMillis))
-                .toList());
-        return Math.min(maxSkewMillis, maxSkewMillis / 2 + 2 * deviationMillis) + roundTripMillis;
+                && 2 * countAgreeing(offsetsMillis, adjustmentMillis, getToleranceMillis(maxSkewMillis))
+                        < offsetsMillis.size();
     }
 
     /**
      * Returns what to add to the wall time: preferably what leads to the system time, else nothing, else what leads to the
-     * peers' median, on which two thirds of them must agree. Empty if they confirm none of these.
+     * peers' median. That needs a majority of the sample, and two thirds of those that are not silent. Empty if they confirm none.
      */
     public OptionalLong findAdjustment(long systemAdjustmentMillis, long maxSkewMillis) {
         for (long adjustmentMillis : List.of(systemAdjustmentMillis, 0L)) {
@@ -70,17 +97,34 @@ public record ClockComparison(List<Long> offsetsMillis, long roundTripMillis) {
                 return OptionalLong.of(adjustmentMillis);
             }
         }
-        return offsetsMillis.size() >= 2
-                        && 3 * countAgreeing(-getMedianMillis(), maxSkewMillis) >= 2L * offsetsMillis.size()
+        if (offsetsMillis.size() < 2) {
+            return OptionalLong.empty();
+        }
+        long agreeingCount = countAgreeing(offsetsMillis, -getMedianMillis(), maxSkewMillis);
+        return agreeingCount >= majorityCount && 3 * agreeingCount >= 2L * (peerCount - silentCount)
                 ? OptionalLong.of(-getMedianMillis())
                 : OptionalLong.empty();
+    }
+
+    /** Returns whether every peer has replied or timed out. */
+    public boolean isComplete() {
+        return offsetsMillis.size() + silentCount == peerCount;
     }
 
     public long getMedianMillis() {
         return getMedian(offsetsMillis);
     }
 
-    private long countAgreeing(long adjustmentMillis, long toleranceMillis) {
+    /** Each clock may be off by half of the skew, and by up to all of it where the peers are too scattered for an exact median. */
+    private long getToleranceMillis(long maxSkewMillis) {
+        long medianMillis = getMedianMillis();
+        long deviationMillis = getMedian(offsetsMillis.stream()
+                .map(offset -> Math.abs(offset - medianMillis))
+                .toList());
+        return Math.min(maxSkewMillis, maxSkewMillis / 2 + 2 * deviationMillis) + roundTripMillis;
+    }
+
+    private static long countAgreeing(List<Long> offsetsMillis, long adjustmentMillis, long toleranceMillis) {
         return offsetsMillis.stream()
                 .filter(offset -> Math.abs(offset + adjustmentMillis) <= toleranceMillis)
                 .count();

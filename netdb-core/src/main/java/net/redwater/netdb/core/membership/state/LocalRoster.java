@@ -61,6 +61,7 @@ public final class LocalRoster {
     /** Whether a restart or a long silence precedes the next poll. */
     private boolean silencePending;
 
+    private boolean hasRunBefore;
     private boolean disputeCounted;
     private boolean cutOff;
     private boolean saveScheduled;
@@ -148,6 +149,12 @@ public final class LocalRoster {
     /** Notes that this router has run before, so that it may have been silent for any time. */
     public void recordRestart() {
         silencePending = true;
+        hasRunBefore = true;
+    }
+
+    /** Returns whether this router is in its own roster and has run before, so that it may be a replica of saved records. */
+    public boolean isRestartedMember() {
+        return hasRunBefore && findOwnEntry() != null;
     }
 
     /** Notes that this floodfill reached most others at {@code monotonicMillis}, which dates a silence better than polls do. */

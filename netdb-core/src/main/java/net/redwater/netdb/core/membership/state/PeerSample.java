@@ -37,6 +37,11 @@ public record PeerSample(List<Contact> peers, boolean includesSelf) {
         return new PeerSample(peers, drewSelf && peers.size() + 1 == elements.size());
     }
 
+    /** Returns whether a request that ends at {@code awaitedCount} replies, and got {@code replyCount}, left no peer out. */
+    public boolean wereAllAwaited(int awaitedCount, int replyCount) {
+        return awaitedCount >= peers.size() || replyCount < awaitedCount;
+    }
+
     /** Returns how many peers must reply for more than half of the sample to be reachable. */
     public int getMajorityCount() {
         return includesSelf ? (peers.size() + 1) / 2 : peers.size() / 2 + 1;

@@ -1,0 +1,116 @@
+package net.redwater.netdb.core.client;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import net.redwater.netdb.core.client.VersionMemory.Index;
+import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version below which each identity refuses a service's delegated records (R2). A retired key can sign new records until its
+ * delegation expires, and no later record tells when that is. So entries have no time limit; only a full table evicts the least
+ * recently used one. They are indexed and masked like those of {@link VersionMemory}, in the same table.
+ */
+final class DelegationMemory {
+    static final int MAX_ENTRY_COUNT = 200_000;
+
+    /** A nonce and a version. */
+    static final int VALUE_BYTES = 2 * Long.BYTES;
+
+    /** A master key's clock gives a lower version until the year 10889, and a delegation a higher one since 1974. */
+    private static final long MIN_DELEGATED_VERSION = 1L << 48;
+
+    private final Environment environment;
+    private final int maxEntryCount;
+
+    /** Least recently used first. */
+    private final Map<Index, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+    DelegationMemory(Environment environment, int maxEntryCount) {
+        this.environment = environment;
+        this.maxEntryCount = maxEntryCount;
+    }
+
+    /** Returns the version below which {@code record} retires delegated records, or 0 if it supersedes no delegation. */
+    static long computeMinVersion(SignedRecord record) {
+        Delegation delegation = record.getHeader().delegation();
+        if (delegation != null) {
+            return delegation.getMinVersion();
+        }
+        long version = record.getHeader().version();
+        return version >= MIN_DELEGATED_VERSION ? version : 0;
+    }
+
+    void loadEntry(Index index, byte[] value) {
+        addEntry(index, value).durable = true;
+    }
+
+    /** Returns whether the identity has seen a record that retires the key which signed {@code record}. */
+    boolean isRetired(byte[] slotKey, SignedRecord record) {
+        return record.getHeader().delegation() != null
+                && record.getHeader().version() < readMinVersion(slotKey, entries.get(computeIndex(slotKey)));
+    }
+
+    /** Durably retires the delegations that {@code record} supersedes. That takes one write per delegation. */
+    void retireDelegations(byte[] slotKey, SignedRecord record, Storage.WriteCallback callback) {
+        long minVersion = computeMinVersion(record);
+        if (minVersion == 0) {
+            callback.handleCompletion(true);
+            return;
+        }
+        Index index = computeIndex(slotKey);
+        Entry previous = entries.get(index);
+        long previousMinVersion = readMinVersion(slotKey, previous);
+        if (previous != null && previous.durable && previousMinVersion >= minVersion) {
+            callback.handleCompletion(true);
+            return;
+        }
+        byte[] value = new ByteWriter(VALUE_BYTES)
+                .writeLong(environment.random().nextLong())
+                .writeLong(Math.max(minVersion, previousMinVersion))
+                .toByteArray();
+        Entry entry = addEntry(index, VersionMemory.applyMask(environment.crypto(), slotKey, value));
+        environment.storage().put(Storage.Table.VERSIONS, index.encode(), entry.value, durable -> {
+            entry.durable = durable;
+            callback.handleCompletion(durable);
+        });
+    }
+
+    private Entry addEntry(Index index, byte[] value) {
+        Entry entry = new Entry(value);
+        entries.put(index, entry);
+        if (entries.size() > maxEntryCount) {
+            Iterator<Index> iterator = entries.keySet().iterator();
+            environment.storage().delete(Storage.Table.VERSIONS, iterator.next().encode());
+            iterator.remove();
+        }
+        return entry;
+    }
+
+    private long readMinVersion(byte[] slotKey, @Nullable Entry entry) {
+        return entry == null
+                ? 0
+                : new ByteReader(VersionMemory.applyMask(environment.crypto(), slotKey, entry.value.clone()))
+                        .skip(Long.BYTES)
+                        .readLong();
+    }
+
+    private Index computeIndex(byte[] slotKey) {
+        return Index.decode(environment.crypto().deriveKey(slotKey, "netdb retired delegations"));
+    }
+
+    private static final class Entry {
+        final byte[] value;
+        boolean durable;
+
+        Entry(byte[] value) {
+            this.value = value;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A clock error that several floodfills share deletes no record and causes no wrong answer. */
+class SharedClockErrorTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final long HOUR_MILLIS = 60 * MINUTE_MILLIS;
+    private static final int FLOODFILL_COUNT = 12;
+
+    private final SimulatedNetwork network =
+            SimulatedNetwork.builder().floodfillCount(FLOODFILL_COUNT).start();
+    private final ServiceIdentity service = network.createService();
+    private final ServiceRecord body = network.createRecord();
+    private final SimulatedRouter reader = network.getRouter(21);
+
+    /** The key's 8 closest come first. */
+    private final List<SimulatedRouter> floodfills = new ArrayList<>(network.getClosestReplicas(service.address()));
+
+    @BeforeEach
+    void publishRecord() {
+        network.getRouters().subList(0, FLOODFILL_COUNT).stream()
+                .filter(floodfill -> !floodfills.contains(floodfill))
+                .toList()
+                .forEach(floodfills::add);
+        assertSaved(network.getRouter(20), service, body);
+        network.advanceTime(5000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 7, 15", "5, 7, 60", "5, 7, -60", "5, 5, 15", "7, 5, 15", "8, 0, 60", "12, 0, 15", "12, 0, -60"})
+    void sharedStepDeletesNoRecord(int steppedCount, int pausedCount, long stepMinutes) {
+        List<SimulatedRouter> stepped = floodfills.subList(0, steppedCount);
+        setLastPaused(pausedCount, true);
+        stepClocks(stepped, stepMinutes * MINUTE_MILLIS);
+        network.advanceTime(15_000);
+        stepClocks(stepped, -stepMinutes * MINUTE_MILLIS);
+        network.advanceTime(15_000);
+        setLastPaused(pausedCount, false);
+        network.advanceTime(2 * MINUTE_MILLIS);
+
+        assertThat(floodfills.subList(0, 8)).allSatisfy(this::assertHoldsRecord);
+        assertFound(reader, service, body);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 5, false", "4, 5, true", "5, 7, false", "5, 7, true", "5, 5, false", "5, 5, true"})
+    void readerThatSharesTheErrorOfAMinorityGetsNoWrongAnswer(int wrongCount, int pausedCount, boolean restarts) {
+        List<SimulatedRouter> wrong = new ArrayList<>(floodfills.subList(0, wrongCount));
+        wrong.add(reader);
+        setLastPaused(pausedCount, true);
+        if (restarts) {
+            wrong.forEach(router -> router.setClockOffsetMillis(15 * MINUTE_MILLIS));
+            wrong.forEach(SimulatedRouter::start);
+        } else {
+            stepClocks(wrong, 15 * MINUTE_MILLIS);
+        }
+        assertNoWrongAnswerFor(40_000);
+    }
+
+    /** One step makes the record look expired, and the other changes its epoch too. */
+    @ParameterizedTest
+    @ValueSource(longs = {15 * MINUTE_MILLIS, 48 * HOUR_MILLIS, -48 * HOUR_MILLIS})
+    void readerThatAllFloodfillsOutvoteGetsNoWrongAnswer(long stepMillis) {
+        stepClocks(floodfills, stepMillis);
+        assertNoWrongAnswerFor(2 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void oneReplyDoesNotVerifyTheTimeFromBeforeASuspend() {
+        reader.setSystemSuspended(true);
+        network.advanceTime(15 * MINUTE_MILLIS);
+        floodfills.get(0).stepClock(-15 * MINUTE_MILLIS);
+        setLastPaused(FLOODFILL_COUNT - 1, true);
+        reader.setSystemSuspended(false);
+        network.advanceTime(20_000);
+
+        assertThat(reader.getNode().getClock().isVerified()).isFalse();
+    }
+
+    @Test
+    void resumedReaderIsVerifiedByOverAThirdOfTheFloodfills() {
+        reader.setSystemSuspended(true);
+        network.advanceTime(5 * MINUTE_MILLIS);
+        setLastPaused(7, true);
+        reader.setSystemSuspended(false);
+        network.advanceTime(10_000);
+
+        assertThat(reader.getNode().getClock().isVerified()).isTrue();
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis());
+    }
+
+    @Test
+    void catchUpCopiesARecordThatAllClocksShowAsExpired() {
+        stepClocks(floodfills, HOUR_MILLIS);
+        network.advanceTime(30_000);
+        SimulatedRouter replica = floodfills.get(0);
+        replica.crash();
+        replica.eraseDisk();
+        replica.setClockOffsetMillis(HOUR_MILLIS);
+        replica.start();
+        network.runUntil(() -> replica.getNode().getStatus().isHealthy(), 2 * MINUTE_MILLIS);
+
+        assertHoldsRecord(replica);
+    }
+
+    @Test
+    void copiesOfAnExpiredRecordDoNotProlongItsRetention() {
+        stepClocks(floodfills, HOUR_MILLIS);
+        network.advanceTime(10 * MINUTE_MILLIS);
+        SimulatedRouter replica = floodfills.get(0);
+        replica.crash();
+        replica.eraseDisk();
+        replica.setClockOffsetMillis(HOUR_MILLIS);
+        replica.start();
+        network.runUntil(() -> holdsRecord(replica), 2 * MINUTE_MILLIS);
+        network.advanceTime(4 * MINUTE_MILLIS);
+
+        assertThat(floodfills).noneMatch(this::holdsRecord);
+    }
+
+    private void assertNoWrongAnswerFor(long durationMillis) {
+        long endMillis = network.getTimeMillis() + durationMillis;
+        while (network.getTimeMillis() < endMillis) {
+            assertThat(reader.lookup(service.address()).getStatus())
+                    .isIn(OperationResult.Status.FOUND, OperationResult.Status.UNAVAILABLE);
+            network.advanceTime(2000);
+        }
+    }
+
+    private void assertHoldsRecord(SimulatedRouter floodfill) {
+        assertThat(holdsRecord(floodfill)).as("%s holds the record", floodfill).isTrue();
+    }
+
+    private boolean holdsRecord(SimulatedRouter floodfill) {
+        return floodfill.getNode().getStoredRecords().values().stream()
+                .map(SignedRecord::getKey)
+                .anyMatch(service.address().getKey()::equals);
+    }
+
+    private void setLastPaused(int pausedCount, boolean paused) {
+        floodfills
+                .subList(FLOODFILL_COUNT - pausedCount, FLOODFILL_COUNT)
+                .forEach(floodfill -> floodfill.setPaused(paused));
+    }
+
+    private static void stepClocks(List<SimulatedRouter> routers, long stepMillis) {
+        routers.forEach(router -> router.stepClock(stepMillis));
+    }
+}
