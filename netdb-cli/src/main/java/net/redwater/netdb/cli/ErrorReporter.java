@@ -8,6 +8,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
 import net.redwater.netdb.cli.common.UnavailableException;
@@ -22,6 +23,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
  * as well, so that a script always has a document to parse.
  */
 final class ErrorReporter {
+    /** A client key, a service address or a key file's line, which the messages of the parser and the file system would quote. */
+    private static final Pattern SECRET_SYNTAX = Pattern.compile(
+            "(rwcs|rwsa)[a-z0-9]{40,}|(netdb-(?:service|router)-key:)\\d+:\\p{XDigit}+(?::\\p{XDigit}+)?",
+            Pattern.CASE_INSENSITIVE);
+
     private ErrorReporter() {}
 
     static int reportUsageError(ParameterException exception, String[] arguments) {
@@ -51,7 +57,8 @@ final class ErrorReporter {
         return ExitCodes.INTERNAL_ERROR;
     }
 
-    private static void printError(CommandLine command, List<String> arguments, String status, String message) {
+    private static void printError(CommandLine command, List<String> arguments, String status, String description) {
+        String message = SECRET_SYNTAX.matcher(description).replaceAll("$1$2[redacted]");
         command.getErr()
                 .println(command.getCommandSpec().qualifiedName() + ": " + Output.escapeControlCharacters(message));
         if (arguments.contains(Output.JSON_OPTION)) {

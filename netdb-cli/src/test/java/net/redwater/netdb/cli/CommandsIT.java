@@ -175,6 +175,38 @@ final class CommandsIT {
     }
 
     @Test
+    void anotherRouterWidensTheReadersOnlyWhenToldTo(@TempDir Path keyDirectory) throws Exception {
+        TestService service = TestService.create(directory);
+        String entryPoint = TestService.GATEWAY + ":5";
+        Path clients = Files.writeString(keyDirectory.resolve("clients.txt"), "");
+        runJsonCommand(
+                "publish",
+                "--data-dir",
+                publisher,
+                "--key",
+                service.keyFile(),
+                "--entry-point",
+                entryPoint,
+                "--authorized-clients",
+                clients);
+
+        runCommand("publish", "--data-dir", reader, "--key", service.keyFile(), "--entry-point", entryPoint)
+                .assertBadInput("authorized clients", "--widen-readers");
+        runCommand("lookup", "--data-dir", reader, service.address()).assertBadInput("authorized clients");
+
+        JsonNode saved = runJsonCommand(
+                "publish",
+                "--widen-readers",
+                "--data-dir",
+                reader,
+                "--key",
+                service.keyFile(),
+                "--entry-point",
+                entryPoint);
+        service.assertLookupReturns(publisher, saved);
+    }
+
+    @Test
     void findsRouterRecord() throws Exception {
         Member floodfill = devnet.members().get(0);
 

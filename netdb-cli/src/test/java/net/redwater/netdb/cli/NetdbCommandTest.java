@@ -236,7 +236,7 @@ final class NetdbCommandTest {
                 .toList();
     }
 
-    private static CommandResult runCommand(Object... arguments) {
+    static CommandResult runCommand(Object... arguments) {
         StringWriter stdout = new StringWriter();
         StringWriter stderr = new StringWriter();
         String[] argumentTexts = Stream.of(arguments).map(Object::toString).toArray(String[]::new);

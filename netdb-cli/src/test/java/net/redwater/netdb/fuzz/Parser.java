@@ -7,6 +7,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.AuthorizedAddress;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.toml.TomlFile;
@@ -81,7 +84,8 @@ record Parser(Method method, Class<? extends Exception> documentedException, byt
             case "ByteReader" -> new ByteReader(input);
             case "String" -> new String(input, StandardCharsets.UTF_8);
             case "CryptoSuite" -> CRYPTO;
-            case "ClientKey" -> ValidTexts.CLIENT_KEY;
+            case "AuthorizedAddress" ->
+                new AuthorizedAddress(new ServiceAddress(new RecordKey(1, 2, 3, 4), 5, 6), ValidTexts.CLIENT_KEY);
             case "Endpoint" -> Endpoint.ofLoopback(7650);
             case "long" -> Plan.START_MILLIS;
             default -> throw new AssertionError("no argument for parameter type " + type);

@@ -23,6 +23,8 @@ final class Parsers {
                     "core.record.Delegation#read",
                     "core.record.ServiceIdentity#decode",
                     "core.record.ClientEnvelope#open",
+                    "core.record.ClientEnvelope#readRestriction",
+                    "core.record.ReaderRestriction#read",
                     "core.record.RecordOptions#read",
                     "core.routing.ReplicaRange#read",
                     "core.exchange.QueryDatagram#decode",

@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;
 
 /**
@@ -15,11 +16,16 @@ public final class Publication implements AutoCloseable {
     private final HostRole role;
     private final CompletableFuture<PublishResult> firstResult;
 
-    Publication(CallDispatcher dispatcher, ServicePublisher publisher, ServiceRecord record, HostRole role) {
+    Publication(
+            CallDispatcher dispatcher,
+            ServicePublisher publisher,
+            ServiceRecord record,
+            HostRole role,
+            ReaderPolicy policy) {
         this.role = role;
         this.dispatcher = dispatcher;
         this.publisher = publisher;
-        this.firstResult = update(record);
+        this.firstResult = update(record, policy);
     }
 
     /** Returns the result of the first publish. If the network failed it, the router keeps retrying. */
@@ -27,10 +33,19 @@ public final class Publication implements AutoCloseable {
         return firstResult;
     }
 
-    /** Publishes {@code record} now as a newer version, and republishes it from then on. A waiting standby only stores it. */
+    /**
+     * Publishes {@code record} now as a newer version, and republishes it from then on. A waiting standby only stores it. If it
+     * has more readers than the previous record, it is rejected and that one stays in effect.
+     */
     public CompletableFuture<PublishResult> update(ServiceRecord record) {
+        return update(record, ReaderPolicy.KEEP_RESTRICTION);
+    }
+
+    /** With {@link ReaderPolicy#WIDEN}, {@code record} may add authorized clients or admit everyone. */
+    public CompletableFuture<PublishResult> update(ServiceRecord record, ReaderPolicy policy) {
         Objects.requireNonNull(record, "record");
-        return dispatcher.submitPublish(callback -> publisher.keepAlive(record, role, callback));
+        Objects.requireNonNull(policy, "policy");
+        return dispatcher.submitPublish(callback -> publisher.keepAlive(record, role, policy, callback));
     }
 
     /**

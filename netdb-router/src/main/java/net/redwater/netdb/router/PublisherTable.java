@@ -40,6 +40,19 @@ final class PublisherTable {
         return ownedPublishers.size() + idlePublishers.size();
     }
 
+    /** Describes the services that this router hosts but must not publish. It names none, because the health is public. */
+    Optional<String> findProblem() {
+        long blockedCount = ownedPublishers.values().stream()
+                .filter(Publisher::isBlockedByRestriction)
+                .count();
+        return blockedCount == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "Services that are not published because their lists of authorized clients are missing or outdated: "
+                                + blockedCount
+                                + ". Give them the current list, or widen their readers with --widen-readers.");
+    }
+
     /** Returns why {@code service} cannot be acquired now, if it cannot. */
     Optional<Failure> findConflict(ServiceIdentity service) {
         RecordKey key = service.address().key();

@@ -17,4 +17,10 @@ public record RegisteredService(
         ServiceRecord record,
         Optional<PublishResult> lastResult,
         HostRole role,
-        Optional<Instant> delegationExpiresAt) {}
+        Optional<Instant> delegationExpiresAt) {
+    /** Omits the address, which contains a secret, and the record. */
+    @Override
+    public String toString() {
+        return "RegisteredService[role=" + role + "]";
+    }
+}

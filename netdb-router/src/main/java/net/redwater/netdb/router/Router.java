@@ -13,6 +13,7 @@ import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.RouterRecord;
@@ -183,20 +184,38 @@ public final class Router implements AutoCloseable {
     /** Publishes a service that has several hosts. A standby's first result is {@link PublishResult.Standby} if another is active. */
     public Publication publish(
             ServiceIdentity service, ServiceRecord record, HostRole role, PublicationObserver observer) {
+        return publish(service, record, role, ReaderPolicy.KEEP_RESTRICTION, observer);
+    }
+
+    /** With {@link ReaderPolicy#WIDEN}, {@code record} may have readers that the service's current record excludes. */
+    public Publication publish(
+            ServiceIdentity service,
+            ServiceRecord record,
+            HostRole role,
+            ReaderPolicy policy,
+            PublicationObserver observer) {
         Objects.requireNonNull(role, "role");
         Objects.requireNonNull(observer, "observer");
         return new Publication(
                 dispatcher,
                 createPublisher(service, new AsyncObserver(observer, dispatcher::runCallback)),
                 record,
-                role);
+                role,
+                policy);
     }
 
     /** Like {@link #publish}, but the record is not republished, and expires after the network's service lifetime. */
     public CompletableFuture<PublishResult> publishOnce(ServiceIdentity service, ServiceRecord record) {
+        return publishOnce(service, record, ReaderPolicy.KEEP_RESTRICTION);
+    }
+
+    /** With {@link ReaderPolicy#WIDEN}, {@code record} may have readers that the service's current record excludes. */
+    public CompletableFuture<PublishResult> publishOnce(
+            ServiceIdentity service, ServiceRecord record, ReaderPolicy policy) {
+        Objects.requireNonNull(policy, "policy");
         Objects.requireNonNull(record, "record");
         ServicePublisher publisher = createPublisher(service, PublicationObserver.NONE);
-        return dispatcher.submitPublish(callback -> publisher.publishOnce(record, callback));
+        return dispatcher.submitPublish(callback -> publisher.publishOnce(record, policy, callback));
     }
 
     /** Withdraws the record that any host has published for {@code service}, unless this router republishes it. */
@@ -269,6 +288,7 @@ public final class Router implements AutoCloseable {
     private NodeStatus createStatus() {
         return node.getStatus()
                 .withProblems(resources.findProblems())
+                .withProblems(publishers.findProblem().stream().toList())
                 .withProblems(duplicateDetector.findProblem().stream().toList());
     }
 

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -31,6 +32,9 @@ final class ServicePublisher {
     private final PublicationObserver observer;
     private @Nullable Publisher publisher;
     private boolean closed;
+
+    /** The record that was last accepted for republishing. */
+    private @Nullable ServiceRecord hostedRecord;
 
     /** {@code observer} is called on the loop. */
     ServicePublisher(
@@ -77,9 +81,9 @@ final class ServicePublisher {
     }
 
     /** Publishes {@code record} without republishing it, and gives up ownership. */
-    void publishOnce(ServiceRecord record, Consumer<PublishResult> callback) {
+    void publishOnce(ServiceRecord record, ReaderPolicy policy, Consumer<PublishResult> callback) {
         runAsOwner(acquireOwnership(record), callback, owned -> {
-            owned.publish(record, new ResultListener(callback)::handleResult);
+            owned.publishService(record, policy, new ResultListener(callback)::handleResult);
             releaseOwnership();
         });
     }
@@ -91,11 +95,19 @@ final class ServicePublisher {
     }
 
     /** Publishes and republishes {@code record}; {@code callback} receives the first result. */
-    void keepAlive(ServiceRecord record, HostRole role, Consumer<PublishResult> callback) {
-        runAsOwner(
-                acquireOwnership(record),
-                callback,
-                owned -> owned.hostService(record, role, new ResultListener(callback)));
+    void keepAlive(ServiceRecord record, HostRole role, ReaderPolicy policy, Consumer<PublishResult> callback) {
+        Optional<Failure> failure = findWidening(hostedRecord, record, policy).or(() -> acquireOwnership(record));
+        runAsOwner(failure, callback, owned -> {
+            hostedRecord = record;
+            owned.hostService(record, role, policy, new ResultListener(callback));
+        });
+    }
+
+    /** Refuses an update that has more readers than the record that it would replace, which therefore stays in effect. */
+    static Optional<Failure> findWidening(@Nullable ServiceRecord previous, ServiceRecord next, ReaderPolicy policy) {
+        return previous != null && policy != ReaderPolicy.WIDEN && next.hasReaderOutside(previous)
+                ? Optional.of(new Failure.Rejected(RejectionReason.READERS_WIDENED.getDescription()))
+                : Optional.empty();
     }
 
     void withdraw(Consumer<PublishResult> callback) {
@@ -126,6 +138,7 @@ final class ServicePublisher {
     /** Reports every result to the observer, and the first also to the caller. */
     private final class ResultListener implements PublicationListener {
         private Consumer<PublishResult> callback;
+        private boolean blockedByRestriction;
 
         ResultListener(Consumer<PublishResult> callback) {
             this.callback = callback;
@@ -134,6 +147,11 @@ final class ServicePublisher {
         @Override
         public void handleResult(OperationResult result) {
             metrics.recordPublish(result);
+            boolean blocked = publisher != null && publisher.isBlockedByRestriction();
+            if (blocked && !blockedByRestriction) {
+                LOG.warn("A service is not published: {}", RejectionReason.READERS_WIDENED.getDescription());
+            }
+            blockedByRestriction = blocked;
             reportResult(ResultMapper.toPublishResult(result));
         }
 
@@ -148,13 +166,14 @@ final class ServicePublisher {
         @Override
         public void handleOtherHost(long version, long expiresAtMillis, boolean superseded) {
             Instant expiresAt = Instant.ofEpochMilli(expiresAtMillis);
+            blockedByRestriction = false;
             if (superseded) {
                 LOG.warn("Another host has superseded the record of a service");
+                // The caller of an update gets the result of the publish that follows.
+                observer.handleResult(new PublishResult.Superseded(version, expiresAt));
+            } else {
+                reportResult(new PublishResult.Standby(version, expiresAt));
             }
-            reportResult(
-                    superseded
-                            ? new PublishResult.Superseded(version, expiresAt)
-                            : new PublishResult.Standby(version, expiresAt));
         }
 
         void reportResult(PublishResult result) {

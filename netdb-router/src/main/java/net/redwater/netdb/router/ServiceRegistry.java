@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -56,14 +57,22 @@ public final class ServiceRegistry {
      * Registers a service, or replaces a registered service's record, role and key, and returns the first result. If the network
      * fails that publish, the service stays registered and the router keeps retrying. A replaced key is erased from disk.
      *
-     * <p>It is rejected if it would replace a delegation with an older one or the master key, or drop the list of clients.
+     * <p>It is rejected if it would replace a delegation with an older one or the master key, or if {@code record} has
+     * more readers than the registered one. If it has more than another host's, it is registered but not published.
      */
     public CompletableFuture<PublishResult> register(ServiceIdentity service, ServiceRecord record, HostRole role) {
+        return register(service, record, role, ReaderPolicy.KEEP_RESTRICTION);
+    }
+
+    /** With {@link ReaderPolicy#WIDEN}, {@code record} may add authorized clients or admit everyone. The policy is not stored. */
+    public CompletableFuture<PublishResult> register(
+            ServiceIdentity service, ServiceRecord record, HostRole role, ReaderPolicy policy) {
+        Objects.requireNonNull(policy, "policy");
         RegistrationStore.Row row = new RegistrationStore.Row(
                 Objects.requireNonNull(service, "service"),
                 Objects.requireNonNull(record, "record"),
                 Objects.requireNonNull(role, "role"));
-        return dispatcher.submitPublish(callback -> putRegistration(row, callback));
+        return dispatcher.submitPublish(callback -> putRegistration(row, policy, callback));
     }
 
     /**
@@ -103,10 +112,11 @@ public final class ServiceRegistry {
 
     /** Resumes the stored services. Called once, on the loop. */
     void start() {
-        store.loadRows().forEach(row -> new Registration(row).publishRecord(row, result -> {}));
+        store.loadRows()
+                .forEach(row -> new Registration(row).publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {}));
     }
 
-    private void putRegistration(RegistrationStore.Row row, Consumer<PublishResult> callback) {
+    private void putRegistration(RegistrationStore.Row row, ReaderPolicy policy, Consumer<PublishResult> callback) {
         Registration existing = registrations.get(row.service().address());
         boolean sameKey = existing != null
                 && Arrays.equals(existing.row.service().seed(), row.service().seed());
@@ -114,7 +124,7 @@ public final class ServiceRegistry {
         Optional<Failure> rejection = registration
                 .publisher
                 .findRejection(row.record())
-                .or(() -> existing == null ? Optional.empty() : findDowngrade(existing.row, row));
+                .or(() -> existing == null ? Optional.empty() : findDowngrade(existing.row, row, policy));
         if (rejection.isEmpty() && existing != null && !sameKey) {
             existing.publisher.close();
         }
@@ -124,22 +134,19 @@ public final class ServiceRegistry {
             if (existing != null && !sameKey) {
                 store.delete(existing.row.service(), change::handleWrite);
             }
-            registration.publishRecord(row, change::handleResult);
+            registration.publishRecord(row, policy, change::handleResult);
         });
     }
 
     /** An update that names an outdated key file or omits the clients is usually a mistake, which must not take effect. */
-    private static Optional<Failure> findDowngrade(RegistrationStore.Row previous, RegistrationStore.Row next) {
+    private static Optional<Failure> findDowngrade(
+            RegistrationStore.Row previous, RegistrationStore.Row next, ReaderPolicy policy) {
         if (RegistrationStore.getIssuedAtMillis(next.service())
                 < RegistrationStore.getIssuedAtMillis(previous.service())) {
             return Optional.of(new Failure.Rejected(
                     "the service is registered with a newer delegation; to use this key, unregister it first"));
         }
-        return previous.record().authorizedClients() != null && next.record().authorizedClients() == null
-                ? Optional.of(
-                        new Failure.Rejected(
-                                "the service is registered with authorized clients; list them, or unregister it first to admit everyone"))
-                : Optional.empty();
+        return ServicePublisher.findWidening(previous.record(), next.record(), policy);
     }
 
     private static Supplier<Boolean> throwFailure(Failure failure) {
@@ -175,10 +182,10 @@ public final class ServiceRegistry {
             lastResult = Optional.of(result);
         }
 
-        void publishRecord(RegistrationStore.Row newRow, Consumer<PublishResult> callback) {
+        void publishRecord(RegistrationStore.Row newRow, ReaderPolicy policy, Consumer<PublishResult> callback) {
             row = newRow;
             registrations.put(row.service().address(), this);
-            publisher.keepAlive(row.record(), row.role(), callback);
+            publisher.keepAlive(row.record(), row.role(), policy, callback);
         }
 
         RegisteredService toSnapshot() {

@@ -57,12 +57,13 @@ public final class ApiClient {
     }
 
     public JsonNode lookupRecord(LookupTarget target, @Nullable String clientName) {
-        return sendRequest("GET", "/v1/records/" + target + formatClientQuery(clientName), null);
+        return sendRequest("GET", "/v1/records/" + target.toSecretText() + formatClientQuery(clientName), null);
     }
 
     /** Reports each change of a record. Returns when the connection, once established, is lost. */
     void watchRecord(LookupTarget target, @Nullable String clientName, Consumer<JsonNode> resultConsumer) {
-        streamResults("GET", "/v1/watches/" + target + formatClientQuery(clientName), null, resultConsumer);
+        streamResults(
+                "GET", "/v1/watches/" + target.toSecretText() + formatClientQuery(clientName), null, resultConsumer);
     }
 
     JsonNode getOptions() {
@@ -82,7 +83,7 @@ public final class ApiClient {
     }
 
     public JsonNode getReplicas(LookupTarget target) {
-        return sendRequest("GET", "/v1/replicas/" + target, null);
+        return sendRequest("GET", "/v1/replicas/" + target.toSecretText(), null);
     }
 
     public JsonNode getStatus() {

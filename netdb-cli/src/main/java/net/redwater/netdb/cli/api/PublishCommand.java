@@ -1,7 +1,8 @@
 package net.redwater.netdb.cli.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
@@ -32,13 +33,19 @@ public final class PublishCommand implements Callable<Integer> {
         if (record.isStandby() && !keepAlive) {
             throw new IllegalArgumentException("--standby needs --keep-alive, or 'netdb service register'");
         }
-        JsonNode request = record.toRequest();
+        ObjectNode request = record.toRequest();
         if (!keepAlive) {
             return ResultPrinter.reportResult(
                     output, dataDirectory.createApiClient().publishRecord(request));
         }
         Reconnector.streamForever(dataDirectory, api -> {
-            api.streamPublication(request, result -> ResultPrinter.reportResult(output, result));
+            api.streamPublication(request, result -> {
+                if (List.of("SAVED", "STANDBY").contains(result.path("status").asText())) {
+                    // After a reconnection, the permission could readmit a client that has been removed since.
+                    request.remove("widen_readers");
+                }
+                ResultPrinter.reportResult(output, result);
+            });
             output.printProgress(
                     "Lost the connection to the router; the record expires unless it returns. Reconnecting.");
         });

@@ -1,6 +1,5 @@
 package net.redwater.netdb.cli.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -48,6 +47,12 @@ public final class ServiceRecordOptions {
             description =
                     "Only these clients can read the record: one public key from 'netdb keygen --client' per line, at most 127.")
     private @Nullable Path clientsFile;
+
+    @Option(
+            names = "--widen-readers",
+            description =
+                    "Permit this call to add authorized clients, or to admit everyone to a service that has a list.")
+    private boolean widenReaders;
 
     @Option(
             names = "--standby",
@@ -101,12 +106,12 @@ public final class ServiceRecordOptions {
         return request;
     }
 
-    JsonNode toRequest() throws IOException {
+    ObjectNode toRequest() throws IOException {
         ServiceRecord record = new ServiceRecord(
                 entryPoints,
                 OptionTexts.parseOptions("--option", optionTexts),
                 clientsFile == null ? null : ClientKeyFile.readPublicKeys(clientsFile));
-        return createRequest(key.getKeyFile(), record).put("standby", standby);
+        return createRequest(key.getKeyFile(), record).put("standby", standby).put("widen_readers", widenReaders);
     }
 
     boolean isStandby() {

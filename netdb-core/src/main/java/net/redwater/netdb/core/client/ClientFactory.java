@@ -34,6 +34,7 @@ public final class ClientFactory {
     private final SerialLimit publishLimit;
     private final RecordValidator validator;
     private final VersionMemory versionMemory;
+    private final RestrictionMemory restrictionMemory;
 
     public ClientFactory(
             Environment environment,
@@ -49,6 +50,7 @@ public final class ClientFactory {
         this.membership = membership;
         validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
         versionMemory = new VersionMemory(environment, network.parameters());
+        restrictionMemory = new RestrictionMemory(environment, routerIdentity.seed());
     }
 
     /** Creates a client. The same {@code identityName} on the same router resumes the same memory of versions. */
@@ -60,13 +62,18 @@ public final class ClientFactory {
     }
 
     public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {
-        return new Publisher(createContext(tunnels), service, versionMemory, record -> result -> {});
+        return new Publisher(createContext(tunnels), service, versionMemory, restrictionMemory, record -> result -> {});
     }
 
     /** Creates the publisher of the router's own record. {@code observer} gets each record, then its result. */
     public Publisher createDirectPublisher(
             Channel directChannel, Function<SignedRecord, Consumer<OperationResult>> observer) {
-        return new Publisher(createContext(new DirectPool(directChannel)), routerIdentity, versionMemory, observer);
+        return new Publisher(
+                createContext(new DirectPool(directChannel)),
+                routerIdentity,
+                versionMemory,
+                restrictionMemory,
+                observer);
     }
 
     /** Creates a client without tunnels. It may look up only the router's own record, which names its origin anyway (R11). */

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.client;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 
 /** One client identity, with its own tunnels and its own memory of versions (R12). */
@@ -9,10 +10,21 @@ public final class DirectoryClient {
     private final ClientContext context;
     private final VersionMemory versionMemory;
     private final byte[] identitySecret;
+    private final Consumer<SignedRecord> recordObserver;
     private final OperationTracker operations;
     private final OperationGuard guard;
 
     DirectoryClient(ClientContext context, VersionMemory versionMemory, byte[] identitySecret) {
+        this(context, versionMemory, identitySecret, record -> {});
+    }
+
+    /** {@code recordObserver} gets each lookup's newest record before its result, also one that is expired or unreadable. */
+    DirectoryClient(
+            ClientContext context,
+            VersionMemory versionMemory,
+            byte[] identitySecret,
+            Consumer<SignedRecord> recordObserver) {
+        this.recordObserver = recordObserver;
         this.context = context;
         this.versionMemory = versionMemory;
         this.identitySecret = identitySecret;
@@ -38,6 +50,7 @@ public final class DirectoryClient {
                 target,
                 versionSlot,
                 context.getMonotonicMillis() - waitMillis,
+                recordObserver,
                 result -> callback.accept(timeCheck.checkResult(result)));
         operation.start();
         // The guard discards this result.

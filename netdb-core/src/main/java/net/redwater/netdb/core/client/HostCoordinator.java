@@ -1,7 +1,9 @@
 package net.redwater.netdb.core.client;
 
+import java.util.function.Consumer;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -26,15 +28,32 @@ final class HostCoordinator implements PublicationListener {
     /** A standby's checks for a record that is gone early are this fraction of the lifetime apart, or up to twice that. */
     private static final double STANDBY_CHECK_FRACTION = 0.06;
 
-    /** A primary checks once per republish interval, shortly before the earliest time of its next publish. */
-    private static final double MIN_PRIMARY_CHECK_FRACTION = 0.7;
-
-    private static final double MAX_PRIMARY_CHECK_FRACTION = 0.8;
+    private static final OperationResult READERS_WIDENED =
+            new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
 
     /** A standby's first result may take a lookup and a publish, but is due within the 10 s of one. */
     private static final long FIRST_RESULT_TIMEOUT_MILLIS = 9800;
 
+    /** Publishes a record once, and passes the version that its lookup found, if any, to {@code checkListener}. */
+    interface PublishAction {
+        void publishRecord(
+                ServiceRecord record,
+                ReaderPolicy policy,
+                Consumer<RecordProbe.Version> checkListener,
+                Consumer<OperationResult> callback);
+    }
+
+    /** The parts of a {@link Publisher} that outlast each of its coordinators. */
+    record Parts(
+            RecordSigner signer,
+            ReaderGuard readers,
+            Republisher republisher,
+            RecordProbe probe,
+            PublishAction publishAction) {}
+
     private final ClientContext context;
+    private final ReaderGuard readers;
+    private final PublishAction publishAction;
     private final RecordSigner signer;
     private final Republisher republisher;
     private final RecordProbe probe;
@@ -56,20 +75,24 @@ final class HostCoordinator implements PublicationListener {
     private long takeoverMillis = Long.MAX_VALUE;
 
     private long reportedVersion;
+    private ReaderPolicy policy;
+    private boolean blockedByRestriction;
     private boolean stopped;
 
     HostCoordinator(
             ClientContext context,
-            RecordSigner signer,
-            Republisher republisher,
-            RecordProbe probe,
+            Parts parts,
             HostRole role,
             ServiceRecord record,
+            ReaderPolicy policy,
             PublicationListener listener) {
         this.context = context;
-        this.signer = signer;
-        this.republisher = republisher;
-        this.probe = probe;
+        signer = parts.signer();
+        readers = parts.readers();
+        republisher = parts.republisher();
+        probe = parts.probe();
+        publishAction = parts.publishAction();
+        this.policy = policy;
         this.role = role;
         this.record = record;
         this.listener = listener;
@@ -86,7 +109,7 @@ final class HostCoordinator implements PublicationListener {
         if (role == HostRole.PRIMARY || republisher.isRunning()) {
             startPublishing();
             scheduleStandbyCheck();
-            if (previous != null && previous.checkAtMillis < checkAtMillis) {
+            if (role == HostRole.STANDBY && previous != null && previous.checkAtMillis < checkAtMillis) {
                 scheduleCheck(previous.checkAtMillis - context.getMonotonicMillis());
             }
             return;
@@ -105,17 +128,31 @@ final class HostCoordinator implements PublicationListener {
         reportMissingResult();
     }
 
+    boolean isBlockedByRestriction() {
+        return blockedByRestriction && !stopped;
+    }
+
     @Override
     public void handleResult(OperationResult result) {
         cancelFirstResultTimer();
+        if (result.getServedRecord() != null) {
+            policy = ReaderPolicy.KEEP_RESTRICTION;
+            blockedByRestriction = false;
+        }
         if (!stopped
                 && result instanceof OperationResult.Rejected rejected
                 && rejected.reason() == RejectionReason.DELEGATION_SUPERSEDED) {
             // Otherwise the retired key would return whenever the newer delegation's record lapses.
             stop();
             republisher.stop();
-        } else if (role == HostRole.PRIMARY && result.getServedRecord() != null && checkAtMillis == Long.MAX_VALUE) {
-            scheduleCheck(drawDelayMillis(MIN_PRIMARY_CHECK_FRACTION, MAX_PRIMARY_CHECK_FRACTION));
+        } else if (!stopped && result.equals(READERS_WIDENED)) {
+            blockedByRestriction = true;
+            if (role == HostRole.STANDBY) {
+                // Its checks tell when it may publish. A retry could supersede the active host instead.
+                republisher.stop();
+                takeoverMillis = Long.MAX_VALUE;
+                reportedVersion = 0;
+            }
         }
         listener.handleResult(result);
         SignedRecord saved = result.getServedRecord();
@@ -136,18 +173,11 @@ final class HostCoordinator implements PublicationListener {
 
     private void checkRecord() {
         checkAtMillis = Long.MAX_VALUE;
-        check = probe.findNewestVersion(version -> {
-            if (!stopped) {
-                handleVersion(version);
-            }
-        });
+        check = probe.findNewestVersion(this::handleVersion, failure -> handleFailedCheck());
     }
 
-    private void handleVersion(RecordProbe.@Nullable Version version) {
-        if (version == null) {
-            handleFailedCheck();
-            return;
-        }
+    /** Handles a standby's check. */
+    private void handleVersion(RecordProbe.Version version) {
         backoff.reset();
         if (signer.findVersionRejection(version.stamp().version()) == RejectionReason.DELEGATION_SUPERSEDED) {
             handleResult(new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
@@ -156,9 +186,18 @@ final class HostCoordinator implements PublicationListener {
         boolean superseded = signer.isSupersededBy(version.stamp());
         long marginMillis = Math.max(MIN_TAKEOVER_MILLIS, (long) (version.lifetimeMillis() * takeoverFraction));
         takeoverMillis = superseded ? version.lapseAtMillis() - marginMillis : Long.MAX_VALUE;
-        if (superseded && getWallTimeMillis() < takeoverMillis) {
+        boolean waiting = superseded && getWallTimeMillis() < takeoverMillis;
+        if (waiting) {
+            // By the takeover, the permission could readmit a client that was removed after it was given.
+            policy = ReaderPolicy.KEEP_RESTRICTION;
+        }
+        blockedByRestriction =
+                policy == ReaderPolicy.KEEP_RESTRICTION && readers.isWidenedBy(record.authorizedClients());
+        if (blockedByRestriction) {
+            handleResult(READERS_WIDENED);
+        } else if (waiting) {
             deferToOtherHost(version);
-        } else if (role == HostRole.STANDBY && (superseded || !republisher.isRunning())) {
+        } else if (superseded || !republisher.isRunning()) {
             startPublishing();
         }
         scheduleStandbyCheck();
@@ -166,19 +205,29 @@ final class HostCoordinator implements PublicationListener {
 
     /** A needless takeover costs one version, so a standby that cannot check assumes that the active host has stopped. */
     private void handleFailedCheck() {
-        if (role == HostRole.STANDBY) {
-            if (getWallTimeMillis() >= takeoverMillis) {
-                startPublishing();
-            }
-            scheduleCheck(Math.min(backoff.generateDelayMillis(), takeoverMillis - getWallTimeMillis()));
+        if (getWallTimeMillis() >= takeoverMillis) {
+            startPublishing();
+        }
+        scheduleCheck(Math.min(backoff.generateDelayMillis(), takeoverMillis - getWallTimeMillis()));
+    }
+
+    /** A primary's only check is the lookup that precedes each of its publishes. */
+    private void handlePublishCheck(RecordProbe.Version version) {
+        if (role == HostRole.PRIMARY
+                && !stopped
+                && signer.hasSigned()
+                && signer.isSupersededBy(version.stamp())
+                && signer.findVersionRejection(version.stamp().version()) == null
+                && getWallTimeMillis() < version.lapseAtMillis()
+                && version.stamp().version() != reportedVersion) {
+            reportedVersion = version.stamp().version();
+            listener.handleOtherHost(reportedVersion, version.lapseAtMillis(), true);
         }
     }
 
     private void deferToOtherHost(RecordProbe.Version version) {
         boolean wasPublishing = republisher.isRunning();
-        if (role == HostRole.STANDBY) {
-            republisher.stop();
-        }
+        republisher.stop();
         RejectionReason reason = signer.findRejection(record, getWallTimeMillis());
         if (reason != null) {
             // The operator must learn before the takeover that it would fail.
@@ -193,7 +242,10 @@ final class HostCoordinator implements PublicationListener {
     private void startPublishing() {
         takeoverMillis = Long.MAX_VALUE;
         reportedVersion = 0;
-        republisher.start(() -> record, this);
+        republisher.start(
+                () -> record,
+                (body, callback) -> publishAction.publishRecord(record, policy, this::handlePublishCheck, callback),
+                this);
     }
 
     private void reportMissingResult() {

@@ -44,6 +44,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private final ClientContext context;
     private final LookupTarget target;
     private final VersionMemory.Slot versionSlot;
+    private final Consumer<SignedRecord> recordObserver;
     private final Consumer<OperationResult> callback;
     private final RoutingKey routingKey;
     private final ReadTally tally;
@@ -63,11 +64,13 @@ final class LookupOperation implements AttemptScheduler.Operation {
             LookupTarget target,
             VersionMemory.Slot versionSlot,
             long startMillis,
+            Consumer<SignedRecord> recordObserver,
             Consumer<OperationResult> callback) {
         this.context = context;
         this.target = target;
         this.versionSlot = versionSlot;
         this.startMillis = startMillis;
+        this.recordObserver = recordObserver;
         this.callback = callback;
         Environment environment = context.environment();
         long startWallMillis = environment.clock().getWallTimeMillis();
@@ -234,6 +237,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         state = State.SAVING_VERSION;
         scheduler.stop();
         context.retainedRecords().updateRecord(record, replicated);
+        recordObserver.accept(record);
         versionSlot.saveVersion(record, durable -> finish(durable ? resultSupplier.get() : createDiskFailure()));
         if (state == State.SAVING_VERSION) {
             saveTimer = context.schedule(

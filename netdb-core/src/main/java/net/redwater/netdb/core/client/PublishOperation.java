@@ -8,11 +8,23 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
+import org.jspecify.annotations.Nullable;
 
 /** One publish: saves a body under the routing key of every epoch that needs it (R3), above any version it is shown. */
 final class PublishOperation implements StoreOperation.Listener {
+    /** The content of one publish, which may have to be signed more than once. */
+    interface Draft {
+        /** Returns why it must not supersede {@code newerRecord}, or null if it may. */
+        @Nullable
+        RejectionReason findConflict(SignedRecord newerRecord);
+
+        /** Signs it above the record that was last passed to {@link #findConflict}. */
+        SignedRecord signRecord();
+    }
+
     private final ClientContext context;
     private final RecordSigner signer;
+    private final Draft draft;
     private final Backoff backoff;
 
     private final Consumer<OperationResult> callback;
@@ -24,11 +36,13 @@ final class PublishOperation implements StoreOperation.Listener {
     PublishOperation(
             ClientContext context,
             RecordSigner signer,
+            Draft draft,
             Backoff backoff,
             SignedRecord record,
             Consumer<OperationResult> callback) {
         this.context = context;
         this.signer = signer;
+        this.draft = draft;
         this.backoff = backoff;
         this.record = record;
         this.callback = callback;
@@ -53,14 +67,13 @@ final class PublishOperation implements StoreOperation.Listener {
 
     @Override
     public void handleNewerRecord(SignedRecord newerRecord) {
-        RejectionReason reason =
-                signer.findVersionRejection(newerRecord.getHeader().version());
+        RejectionReason reason = draft.findConflict(newerRecord);
         if (reason != null) {
             stores.forEach(StoreOperation::cancel);
             callback.accept(new OperationResult.Rejected(reason));
             return;
         }
-        record = signer.signRecord(record.getBody(), newerRecord.getHeader().version());
+        record = draft.signRecord();
         start();
     }
 

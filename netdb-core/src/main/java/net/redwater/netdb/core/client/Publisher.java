@@ -1,13 +1,16 @@
 package net.redwater.netdb.core.client;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.record.BodyCodec;
+import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -29,28 +32,47 @@ public final class Publisher {
     private final Function<SignedRecord, Consumer<OperationResult>> observer;
     private final Backoff backoff;
     private final Republisher republisher;
-    private final VersionMemory versionMemory;
-    private @Nullable RecordProbe probe;
+
+    /** Null for a router's own record. */
+    private final @Nullable Host host;
+
     private @Nullable HostCoordinator coordinator;
+
+    /** The authorized clients of the last record that was saved, or null. */
+    private @Nullable List<ClientPublicKey> savedClients;
+
+    private boolean hasSaved;
+
+    /** What a service's publisher needs in order to share the service with other hosts. */
+    private record Host(ReaderGuard readers, RecordProbe probe, CheckedPublishQueue queue) {}
 
     Publisher(
             ClientContext context,
             Identity owner,
             VersionMemory versionMemory,
+            RestrictionMemory restrictionMemory,
             Function<SignedRecord, Consumer<OperationResult>> observer) {
         this.context = context;
         this.owner = owner;
         this.observer = observer;
-        this.versionMemory = versionMemory;
         signer = new RecordSigner(context.environment(), context.network().parameters(), owner, versionMemory);
         operations = new OperationTracker(context);
         guard = new OperationGuard(context.environment(), context.membership());
         backoff = new Backoff(
                 context.environment().random(), INITIAL_ATTEMPT_INTERVAL_MILLIS, MAX_ATTEMPT_INTERVAL_MILLIS);
-        republisher = new Republisher(context, this::publish);
+        republisher = new Republisher(context);
+        if (owner instanceof ServiceIdentity service) {
+            RecordProbe probe = new RecordProbe(context, service, versionMemory, this::handleObservedRecord);
+            host = new Host(
+                    new ReaderGuard(context.environment().crypto(), service, restrictionMemory),
+                    probe,
+                    new CheckedPublishQueue(context, probe));
+        } else {
+            host = null;
+        }
     }
 
-    /** Publishes {@code body} once, without its expired entry points. */
+    /** Publishes {@code body} once, without its expired entry points, whoever may read the current record. */
     public void publish(RecordBody body, Consumer<OperationResult> callback) {
         publish(body, version -> {}, callback);
     }
@@ -60,23 +82,33 @@ public final class Publisher {
      * the result is higher if the replicas showed another record of this owner.
      */
     public void publish(RecordBody body, LongConsumer versionListener, Consumer<OperationResult> callback) {
-        runPublish(callback, guardedCallback -> startPublish(body, versionListener, guardedCallback));
+        new Publish(body, ReaderPolicy.WIDEN, false).start(versionListener, callback);
+    }
+
+    /** Publishes a service's {@code record} once. Unless {@code policy} permits wider readers, it first looks the record up. */
+    public void publishService(ServiceRecord record, ReaderPolicy policy, Consumer<OperationResult> callback) {
+        publishService(record, policy, version -> {}, callback);
     }
 
     /** Publishes now and before each expiry, retrying failures. It replaces an earlier call, so it also updates. */
     public void keepAlive(Supplier<RecordBody> bodySupplier, PublicationListener listener) {
         stopCoordinator();
-        republisher.start(bodySupplier, listener);
+        republisher.start(bodySupplier, this::publish, listener);
     }
 
     /** Like {@link #keepAlive}, for a service that other hosts may publish too. {@code listener} learns of their records. */
-    public void hostService(ServiceRecord record, HostRole role, PublicationListener listener) {
+    public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
         stopCoordinator();
-        if (probe == null) {
-            probe = new RecordProbe(context, (ServiceIdentity) owner, versionMemory);
-        }
+        Host current = Objects.requireNonNull(host);
         HostCoordinator previous = coordinator;
-        coordinator = new HostCoordinator(context, signer, republisher, probe, role, record, listener);
+        coordinator = new HostCoordinator(
+                context,
+                new HostCoordinator.Parts(
+                        signer, current.readers(), republisher, current.probe(), this::publishService),
+                role,
+                record,
+                policy,
+                listener);
         coordinator.start(previous);
     }
 
@@ -84,13 +116,26 @@ public final class Publisher {
     public void withdraw(Consumer<OperationResult> callback) {
         stopCoordinator();
         republisher.stop();
-        runPublish(callback, guardedCallback -> startPublish(null, version -> {}, guardedCallback));
+        Publish withdrawal = new Publish(null, ReaderPolicy.WIDEN, false);
+        if (host == null) {
+            withdrawal.start(version -> {}, callback);
+        } else {
+            host.queue().submitUnchecked(queueCallback -> withdrawal.start(version -> {}, queueCallback), callback);
+        }
+    }
+
+    /** Returns whether the hosted record is not published because it would widen the service's readers. */
+    public boolean isBlockedByRestriction() {
+        return coordinator != null && coordinator.isBlockedByRestriction();
     }
 
     /** Stops republishing, and releases the tunnels once the publishes in progress have ended. */
     public void close() {
         stopCoordinator();
         republisher.stop();
+        if (host != null) {
+            host.queue().close();
+        }
         operations.close();
     }
 
@@ -100,30 +145,133 @@ public final class Publisher {
         }
     }
 
-    private void runPublish(Consumer<OperationResult> callback, Consumer<Consumer<OperationResult>> starter) {
-        long lifetimeMillis = context.network()
-                .parameters()
-                .getLifetimeMillis(owner.getLookupTarget().getRecordType());
-        operations.startPublish(
-                lifetimeMillis, callback, trackedCallback -> guard.runPublish(starter, trackedCallback));
-    }
-
-    /** A null {@code body} is a withdrawal. */
-    private void startPublish(
-            @Nullable RecordBody body, LongConsumer versionListener, Consumer<OperationResult> callback) {
-        long nowMillis = context.environment().clock().getWallTimeMillis();
-        RejectionReason reason = signer.findRejection(body, nowMillis);
-        if (reason != null) {
-            context.schedule(0, () -> callback.accept(new OperationResult.Rejected(reason)));
+    private void publishService(
+            ServiceRecord record,
+            ReaderPolicy policy,
+            Consumer<RecordProbe.Version> checkListener,
+            Consumer<OperationResult> callback) {
+        CheckedPublishQueue queue = Objects.requireNonNull(host).queue();
+        if (policy == ReaderPolicy.WIDEN) {
+            queue.submitUnchecked(queueCallback -> publish(record, queueCallback), callback);
             return;
         }
-        byte[] bytes = body == null
-                ? new byte[0]
-                : BodyCodec.encode(context.environment(), owner, Objects.requireNonNull(body.findLivePart(nowMillis)));
-        SignedRecord record = signer.signRecord(bytes, 0);
-        versionListener.accept(record.getHeader().version());
-        new PublishOperation(
-                        context, signer, backoff, record, observer.apply(record).andThen(callback))
-                .start();
+        queue.submitChecked(
+                () -> isConditionalAllowed(record.authorizedClients()),
+                (version, queueCallback) -> {
+                    if (version != null) {
+                        checkListener.accept(version);
+                    }
+                    new Publish(record, policy, version == null).start(signedVersion -> {}, queueCallback);
+                },
+                callback);
+    }
+
+    /** A change of readers must not be conditional, because another host's conditional version could supersede it. */
+    private boolean isConditionalAllowed(@Nullable List<ClientPublicKey> clients) {
+        return signer.canSignConditionally() && (!hasSaved || Objects.equals(clients, savedClients));
+    }
+
+    private void handleObservedRecord(SignedRecord record) {
+        signer.handleObservedRecord(record);
+        if (host != null) {
+            host.readers().handleObservedRecord(record);
+        }
+    }
+
+    /** One call's body, from its admission to its last signature. */
+    private final class Publish implements PublishOperation.Draft {
+        /** Null for a withdrawal. */
+        private final @Nullable RecordBody body;
+
+        private final @Nullable List<ClientPublicKey> clients;
+        private final ReaderPolicy policy;
+        private final boolean conditional;
+        private byte[] encodedBody = new byte[0];
+
+        Publish(@Nullable RecordBody body, ReaderPolicy policy, boolean conditional) {
+            this.body = body;
+            this.policy = policy;
+            this.conditional = conditional;
+            clients = body instanceof ServiceRecord record ? record.authorizedClients() : null;
+        }
+
+        void start(LongConsumer versionListener, Consumer<OperationResult> callback) {
+            long lifetimeMillis = context.network()
+                    .parameters()
+                    .getLifetimeMillis(owner.getLookupTarget().getRecordType());
+            operations.startPublish(
+                    lifetimeMillis,
+                    callback,
+                    trackedCallback -> guard.runPublish(
+                            guardedCallback -> startOperation(versionListener, guardedCallback), trackedCallback));
+        }
+
+        @Override
+        public @Nullable RejectionReason findConflict(SignedRecord newerRecord) {
+            handleObservedRecord(newerRecord);
+            RejectionReason reason =
+                    signer.findVersionRejection(newerRecord.getHeader().version());
+            return reason == null ? findReaderRejection() : reason;
+        }
+
+        @Override
+        public SignedRecord signRecord() {
+            return rememberReaders(signer.signRecord(encodedBody, changesReaders()));
+        }
+
+        private void startOperation(LongConsumer versionListener, Consumer<OperationResult> callback) {
+            long nowMillis = context.environment().clock().getWallTimeMillis();
+            OperationResult failure = findFailure(nowMillis);
+            if (failure != null) {
+                context.schedule(0, () -> callback.accept(failure));
+                return;
+            }
+            if (body != null) {
+                encodedBody = BodyCodec.encode(
+                        context.environment(), owner, Objects.requireNonNull(body.findLivePart(nowMillis)));
+            }
+            SignedRecord record =
+                    conditional ? rememberReaders(signer.signConditionalRecord(encodedBody)) : signRecord();
+            versionListener.accept(record.getHeader().version());
+            Consumer<OperationResult> resultCallback =
+                    observer.apply(record).andThen(this::handleResult).andThen(callback);
+            new PublishOperation(context, signer, this, backoff, record, resultCallback).start();
+        }
+
+        private @Nullable OperationResult findFailure(long nowMillis) {
+            RejectionReason reason = signer.findRejection(body, nowMillis);
+            reason = reason == null ? findReaderRejection() : reason;
+            if (reason != null) {
+                return new OperationResult.Rejected(reason);
+            }
+            return conditional && !isConditionalAllowed(clients)
+                    ? new OperationResult.Unavailable("the service's current readers could not be looked up")
+                    : null;
+        }
+
+        private @Nullable RejectionReason findReaderRejection() {
+            return policy == ReaderPolicy.KEEP_RESTRICTION
+                            && Objects.requireNonNull(host).readers().isWidenedBy(clients)
+                    ? RejectionReason.READERS_WIDENED
+                    : null;
+        }
+
+        private boolean changesReaders() {
+            return clients != null && !clients.equals(savedClients);
+        }
+
+        private SignedRecord rememberReaders(SignedRecord record) {
+            if (host != null && body != null) {
+                host.readers().handleSignedRecord(record);
+            }
+            return record;
+        }
+
+        private void handleResult(OperationResult result) {
+            if (result.getServedRecord() != null) {
+                savedClients = clients;
+                hasSaved = true;
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -26,18 +27,28 @@ final class RecordProbe {
      */
     record Version(VersionStamp stamp, long lapseAtMillis, long lifetimeMillis) {}
 
-    RecordProbe(ClientContext context, ServiceIdentity service, VersionMemory versionMemory) {
+    RecordProbe(
+            ClientContext context,
+            ServiceIdentity service,
+            VersionMemory versionMemory,
+            Consumer<SignedRecord> recordObserver) {
         this.context = context;
         CryptoSuite crypto = context.environment().crypto();
         byte[] identitySecret = crypto.deriveKey(service.seed(), "netdb observed versions");
-        client = new DirectoryClient(context, versionMemory, identitySecret);
+        client = new DirectoryClient(context, versionMemory, identitySecret, recordObserver);
         target = service.deriveHostTarget(crypto);
         versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
     }
 
-    /** Passes null to {@code callback} if the lookup fails. */
-    Cancellable findNewestVersion(Consumer<@Nullable Version> callback) {
-        return client.lookup(target, result -> callback.accept(toVersion(result)));
+    Cancellable findNewestVersion(Consumer<Version> callback, Consumer<OperationResult> failureCallback) {
+        return client.lookup(target, result -> {
+            Version version = toVersion(result);
+            if (version == null) {
+                failureCallback.accept(result);
+            } else {
+                callback.accept(version);
+            }
+        });
     }
 
     private @Nullable Version toVersion(OperationResult result) {

@@ -21,6 +21,9 @@ final class RecordSigner {
     /** A service's clock offset is below this fraction of the tolerated skew: 2 s by default. */
     private static final int SKEW_PER_OFFSET = 30;
 
+    /** The versions that a host may sign after its last knowledge of the service's record. A change of readers skips as many. */
+    private static final int MAX_CONDITIONAL_VERSION_COUNT = 32;
+
     private final Environment environment;
     private final NetworkParameters parameters;
     private final Identity owner;
@@ -29,6 +32,12 @@ final class RecordSigner {
     private final long minVersion;
     private final long maxVersion;
     private long highestVersion;
+
+    /** The highest version that the replicas have shown, or that was signed with knowledge of their record; 0 if none. */
+    private long knownVersion;
+
+    /** The highest version that the delegation of any observed record permits. */
+    private long observedDelegationEnd;
 
     RecordSigner(Environment environment, NetworkParameters parameters, Identity owner, VersionMemory versionMemory) {
         this.environment = environment;
@@ -50,17 +59,64 @@ final class RecordSigner {
                 : 0;
     }
 
-    /** Signs {@code body} with a version above both {@code minExclusiveVersion} and every version signed before. */
-    SignedRecord signRecord(byte[] body, long minExclusiveVersion) {
-        long nowMillis = environment.clock().getPublishTimeMillis() + clockOffsetMillis;
-        long previousVersion = Math.max(
-                Math.max(highestVersion, minExclusiveVersion),
-                versionSlot.getHighestVersion().stamp().version());
+    /** Makes later versions exceed that of {@code record}, which the replicas have shown. */
+    void handleObservedRecord(SignedRecord record) {
+        Delegation delegation = record.getHeader().delegation();
+        observedDelegationEnd = Math.max(observedDelegationEnd, delegation == null ? 0 : delegation.getMaxVersion());
+        knownVersion = Math.max(knownVersion, record.getHeader().version());
+    }
+
+    /**
+     * Signs {@code body} with a version above every version signed or observed before.
+     *
+     * @param changesReaders whether it must also supersede the conditional versions of hosts that know only its predecessor
+     */
+    SignedRecord signRecord(byte[] body, boolean changesReaders) {
+        long nowMillis = getPublishTimeMillis();
         Delegation delegation = owner.delegation();
-        long clockVersion = delegation == null ? nowMillis : delegation.getClockVersion(nowMillis);
-        highestVersion = Math.min(Math.max(previousVersion + 1, clockVersion), maxVersion);
-        SignedRecord record =
-                SignedRecord.sign(environment.crypto(), parameters, owner, highestVersion, nowMillis, body);
+        long version = Math.max(
+                getPreviousVersion() + 1, delegation == null ? nowMillis : delegation.getClockVersion(nowMillis));
+        if (delegation == null && body.length == 0 && Delegation.isDelegatedVersion(version)) {
+            // Within a delegation's range, that key could supersede the master key's withdrawal.
+            version = Math.max(Math.max(version, observedDelegationEnd + 1), Delegation.getRevokingVersion(nowMillis));
+        }
+        version = Math.min(version + (changesReaders ? MAX_CONDITIONAL_VERSION_COUNT : 0), maxVersion);
+        // A withdrawal is signed without a lookup.
+        knownVersion = body.length == 0 ? knownVersion : version;
+        return signVersion(body, version, nowMillis);
+    }
+
+    boolean hasSigned() {
+        return highestVersion > 0;
+    }
+
+    boolean canSignConditionally() {
+        return knownVersion >= minVersion
+                && getPreviousVersion() < Math.min(knownVersion + MAX_CONDITIONAL_VERSION_COUNT, maxVersion);
+    }
+
+    /**
+     * Signs {@code body} with the next version, whatever the time. It is below that of any change of readers that this host has
+     * missed, so the replicas refuse it and show that record.
+     */
+    SignedRecord signConditionalRecord(byte[] body) {
+        assert canSignConditionally();
+        return signVersion(body, getPreviousVersion() + 1, getPublishTimeMillis());
+    }
+
+    private long getPreviousVersion() {
+        return Math.max(
+                Math.max(highestVersion, knownVersion),
+                versionSlot.getHighestVersion().stamp().version());
+    }
+
+    private long getPublishTimeMillis() {
+        return environment.clock().getPublishTimeMillis() + clockOffsetMillis;
+    }
+
+    private SignedRecord signVersion(byte[] body, long version, long nowMillis) {
+        highestVersion = version;
+        SignedRecord record = SignedRecord.sign(environment.crypto(), parameters, owner, version, nowMillis, body);
         // The publish need not wait for this write: if it is lost, the replicas show the higher version.
         versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
         return record;
@@ -91,6 +147,8 @@ final class RecordSigner {
     /** Returns why this key cannot publish {@code body} now, or null if it can. A null body is a withdrawal. */
     @Nullable
     RejectionReason findRejection(@Nullable RecordBody body, long wallTimeMillis) {
-        return RecordValidator.findPublishRejection(parameters, owner, body, wallTimeMillis);
+        RejectionReason reason = RecordValidator.findPublishRejection(parameters, owner, body, wallTimeMillis);
+        // Only the replicas can tell what follows this signer's own highest version.
+        return reason == null && knownVersion != highestVersion ? findVersionRejection(knownVersion) : reason;
     }
 }

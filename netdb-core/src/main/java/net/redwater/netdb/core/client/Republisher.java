@@ -36,7 +36,6 @@ final class Republisher {
     private static final long MAX_REPAIR_DELAY_MILLIS = 30_000;
 
     private final ClientContext context;
-    private final BiConsumer<RecordBody, Consumer<OperationResult>> publishAction;
     private final Backoff backoff;
     private long lapseAtMillis = Long.MIN_VALUE;
     private long nextPublishMillis;
@@ -49,17 +48,22 @@ final class Republisher {
     private Cancellable checkTimer = Cancellable.NONE;
     private Cancellable warningTimer = Cancellable.NONE;
 
-    private record Publication(Supplier<RecordBody> bodySupplier, PublicationListener listener) {}
+    private record Publication(
+            Supplier<RecordBody> bodySupplier,
+            BiConsumer<RecordBody, Consumer<OperationResult>> publishAction,
+            PublicationListener listener) {}
 
-    Republisher(ClientContext context, BiConsumer<RecordBody, Consumer<OperationResult>> publishAction) {
+    Republisher(ClientContext context) {
         this.context = context;
-        this.publishAction = publishAction;
         backoff = new Backoff(context.environment().random(), INITIAL_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
     }
 
     /** Replaces the publication. The warning for the record that is already saved stays scheduled. */
-    void start(Supplier<RecordBody> bodySupplier, PublicationListener listener) {
-        publication = new Publication(bodySupplier, listener);
+    void start(
+            Supplier<RecordBody> bodySupplier,
+            BiConsumer<RecordBody, Consumer<OperationResult>> publishAction,
+            PublicationListener listener) {
+        publication = new Publication(bodySupplier, publishAction, listener);
         publishRecord();
     }
 
@@ -81,7 +85,7 @@ final class Republisher {
         Publication current = Objects.requireNonNull(publication);
         RecordBody body = current.bodySupplier().get();
         long startMillis = context.getMonotonicMillis();
-        publishAction.accept(body, result -> {
+        current.publishAction().accept(body, result -> {
             SignedRecord record = result.getServedRecord();
             if (current == publication && record != null) {
                 handleSave(record, body, startMillis);

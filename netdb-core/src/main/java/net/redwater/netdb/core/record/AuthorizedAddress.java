@@ -1,9 +1,6 @@
 package net.redwater.netdb.core.record;
 
-/**
- * A service's address with the key of one of its clients. It also finds a service that admits everyone. {@link #toString}
- * returns {@code ADDRESS.CLIENT_KEY} with both secrets, so it must not be logged.
- */
+/** A service's address with the key of one of its clients. It also finds a service that admits everyone. */
 public record AuthorizedAddress(ServiceAddress address, ClientKey clientKey) implements LookupTarget {
     static final char SEPARATOR = '.';
 
@@ -18,7 +15,13 @@ public record AuthorizedAddress(ServiceAddress address, ClientKey clientKey) imp
     }
 
     @Override
-    public String toString() {
+    public String toSecretText() {
         return address.toString() + SEPARATOR + clientKey.text();
+    }
+
+    /** Omits the address and the key. */
+    @Override
+    public String toString() {
+        return "AuthorizedAddress";
     }
 }

@@ -33,7 +33,7 @@ public final class BodyCodec {
         if (clients != null) {
             List<ClientPublicKey> recipients = new ArrayList<>(clients);
             recipients.add(service.deriveHostTarget(crypto).clientKey().derivePublicKey(crypto));
-            plaintext = ClientEnvelope.seal(environment, recipients, plaintext);
+            plaintext = ClientEnvelope.seal(environment, service, recipients, plaintext);
         }
         // A random salt, not the version, makes the key unique: two hosts may sign the same version.
         byte[] salt = environment.generateRandomBytes(SALT_BYTES);
@@ -52,19 +52,25 @@ public final class BodyCodec {
         }
         ServiceAddress address =
                 owner instanceof AuthorizedAddress authorized ? authorized.address() : (ServiceAddress) owner;
+        byte[] plaintext = decrypt(crypto, address, record);
+        if (ClientEnvelope.isEnvelope(plaintext)) {
+            plaintext = owner instanceof AuthorizedAddress authorized
+                    ? ClientEnvelope.open(crypto, authorized, plaintext)
+                    : null;
+        }
+        return plaintext == null
+                ? null
+                : ServiceRecord.decode(plaintext, record.getHeader().expiresAtMillis());
+    }
+
+    /** Removes the encryption under the secret of {@code address}, or throws {@link MalformedMessageException}. */
+    static byte[] decrypt(CryptoSuite crypto, ServiceAddress address, SignedRecord record) {
         ByteReader reader = new ByteReader(record.getBody());
         byte[] key = crypto.hmac(address.getSecret(), reader.readBytes(SALT_BYTES));
         byte[] plaintext = crypto.open(key, 0, NO_ASSOCIATED_DATA, reader.readRemainingBytes());
         if (plaintext == null) {
             throw new MalformedMessageException("the address's secret does not decrypt the record");
         }
-        if (ClientEnvelope.isEnvelope(plaintext)) {
-            plaintext = owner instanceof AuthorizedAddress authorized
-                    ? ClientEnvelope.open(crypto, authorized.clientKey(), plaintext)
-                    : null;
-        }
-        return plaintext == null
-                ? null
-                : ServiceRecord.decode(plaintext, record.getHeader().expiresAtMillis());
+        return plaintext;
     }
 }

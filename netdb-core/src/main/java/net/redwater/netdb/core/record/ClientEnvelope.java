@@ -13,11 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encrypts a body for a set of clients: a fresh content key, and one slot per client that holds it under an X25519 agreement
- * with a fresh ephemeral key. Slots are pseudorandom, padded and sorted, so a client can recognize only its own.
+ * with a fresh ephemeral key. Slots are pseudorandom, padded and sorted, so a client can recognize only its own. A slot is
+ * bound to its service's key, so it opens nothing in a record of another service.
  */
 final class ClientEnvelope {
     /** The first byte, which in a plain body is the count of at most 16 entry points. */
-    private static final int MARKER = 0xff;
+    private static final int MARKER = 0xfe;
+
+    /** Marks a stored envelope whose slots are bound to no service, and have no host tag. It is only read. */
+    private static final int UNBOUND_MARKER = 0xff;
+
+    /** The last bytes of a slot's ID are a tag by which the hosts recognize its client. The client recognizes the others. */
+    private static final long HOST_TAG_MASK = (1L << 48) - 1;
 
     private static final int SLOT_ID_BYTES = 8;
     private static final int CONTENT_KEY_BYTES = 16;
@@ -35,25 +42,30 @@ final class ClientEnvelope {
     }
 
     static boolean isEnvelope(byte[] plaintext) {
-        return plaintext.length > 0 && Byte.toUnsignedInt(plaintext[0]) == MARKER;
+        return plaintext.length > 0 && Byte.toUnsignedInt(plaintext[0]) >= MARKER;
     }
 
-    static byte[] seal(Environment environment, List<ClientPublicKey> recipients, byte[] body) {
+    static byte[] seal(
+            Environment environment, ServiceIdentity service, List<ClientPublicKey> recipients, byte[] body) {
         CryptoSuite crypto = environment.crypto();
         AgreementKeyPair ephemeral = crypto.generateAgreementKeyPair(environment.random());
         byte[] contentKey = environment.generateRandomBytes(CONTENT_KEY_BYTES);
+        byte[] tagKey = service.deriveHostTagKey(crypto);
+        byte[] serviceKey = service.address().key().toByteArray();
         List<byte[]> slots = new ArrayList<>();
         for (ClientPublicKey recipient : recipients) {
             byte[] publicKey = recipient.toByteArray();
             byte[] sharedSecret = crypto.agree(ephemeral, publicKey);
             // A key of low order belongs to no client, and its slot would be readable by everyone.
-            if (sharedSecret != null) {
-                byte[] mask = crypto.hmac(sharedSecret, ephemeral.getPublicKey(), publicKey);
-                slots.add(new ByteWriter()
-                        .writeBytes(mask, 0, SLOT_ID_BYTES)
-                        .writeBytes(applyMask(mask, contentKey))
-                        .toByteArray());
+            if (sharedSecret == null) {
+                sharedSecret = environment.generateRandomBytes(CryptoSuite.KEY_BYTES);
             }
+            byte[] mask = crypto.hmac(sharedSecret, ephemeral.getPublicKey(), publicKey, serviceKey);
+            long hostTag = computeHostTag(crypto, tagKey, ephemeral.getPublicKey(), publicKey);
+            slots.add(new ByteWriter()
+                    .writeLong((new ByteReader(mask).readLong() & ~HOST_TAG_MASK) | hostTag)
+                    .writeBytes(applyMask(mask, contentKey))
+                    .toByteArray());
         }
         while (slots.size() < getSlotCount(recipients.size())) {
             slots.add(environment.generateRandomBytes(SLOT_BYTES));
@@ -69,25 +81,47 @@ final class ClientEnvelope {
     }
 
     /** Returns the body, or null if no slot is that of {@code client}. Throws {@link MalformedMessageException}. */
-    static byte @Nullable [] open(CryptoSuite crypto, ClientKey client, byte[] envelope) {
-        ByteReader reader = new ByteReader(envelope).skip(1);
+    static byte @Nullable [] open(CryptoSuite crypto, AuthorizedAddress client, byte[] envelope) {
+        ByteReader reader = new ByteReader(envelope);
+        boolean bound = reader.readU8() != UNBOUND_MARKER;
         byte[] ephemeralKey = reader.readBytes(CryptoSuite.KEY_BYTES);
         ByteReader slots = new ByteReader(reader.readBytes(reader.readU8() * SLOT_BYTES));
-        AgreementKeyPair keyPair = client.deriveKeyPair(crypto);
+        AgreementKeyPair keyPair = client.clientKey().deriveKeyPair(crypto);
         byte[] sharedSecret = crypto.agree(keyPair, ephemeralKey);
         if (sharedSecret == null) {
             throw new MalformedMessageException("the ephemeral key has low order");
         }
-        byte[] mask = crypto.hmac(sharedSecret, ephemeralKey, keyPair.getPublicKey());
+        byte[] serviceKey = bound ? client.getKey().toByteArray() : new byte[0];
+        byte[] mask = crypto.hmac(sharedSecret, ephemeralKey, keyPair.getPublicKey(), serviceKey);
         long slotId = new ByteReader(mask).readLong();
-        while (slots.getRemaining() > 0) {
-            if (slots.readLong() == slotId) {
-                byte[] key = crypto.hmac(applyMask(mask, slots.readBytes(CONTENT_KEY_BYTES)), ephemeralKey);
-                return crypto.open(key, 0, NO_ASSOCIATED_DATA, reader.readRemainingBytes());
+        byte[] ciphertext = reader.readRemainingBytes();
+        byte[] body = null;
+        while (body == null && slots.getRemaining() > 0) {
+            // Another slot matches by chance once in 65,536, and its key then fails the authentication.
+            boolean matches = ((slots.readLong() ^ slotId) & ~HOST_TAG_MASK) == 0;
+            byte[] maskedKey = slots.readBytes(CONTENT_KEY_BYTES);
+            if (matches) {
+                body = crypto.open(
+                        crypto.hmac(applyMask(mask, maskedKey), ephemeralKey), 0, NO_ASSOCIATED_DATA, ciphertext);
             }
-            slots.skip(CONTENT_KEY_BYTES);
         }
-        return null;
+        return body;
+    }
+
+    static ReaderRestriction readRestriction(byte[] envelope) {
+        ByteReader reader = new ByteReader(envelope);
+        boolean bound = reader.readU8() != UNBOUND_MARKER;
+        byte[] ephemeralKey = reader.readBytes(CryptoSuite.KEY_BYTES);
+        List<Long> hostTags = new ArrayList<>();
+        for (int count = bound ? reader.readU8() : 0; count > 0; count--) {
+            hostTags.add(reader.readLong() & HOST_TAG_MASK);
+            reader.skip(CONTENT_KEY_BYTES);
+        }
+        return new ReaderRestriction(ephemeralKey, hostTags);
+    }
+
+    static long computeHostTag(CryptoSuite crypto, byte[] tagKey, byte[] ephemeralKey, byte[] clientPublicKey) {
+        return new ByteReader(crypto.hmac(tagKey, ephemeralKey, clientPublicKey)).readLong() & HOST_TAG_MASK;
     }
 
     private static byte[] applyMask(byte[] mask, byte[] contentKey) {

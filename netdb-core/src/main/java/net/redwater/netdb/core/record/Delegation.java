@@ -22,6 +22,8 @@ public record Delegation(
     /** Versions follow the clock through half of the range, which leaves the other half for more frequent publishes. */
     public static final long CLOCK_VERSION_COUNT = VERSION_COUNT / 2;
 
+    private static final long MIN_DELEGATED_VERSION = 1L << 46;
+
     private static final long MAX_SECONDS = (1L << Integer.SIZE) - 1;
 
     /** No header starts with these bytes, so neither kind of signature can pass for the other. */
@@ -70,6 +72,16 @@ public record Delegation(
 
     public long getMaxVersion() {
         return getMinVersion() + VERSION_COUNT - 1;
+    }
+
+    /** Returns whether {@code version} is above every version that counts milliseconds, as those of delegations since 1972 are. */
+    public static boolean isDelegatedVersion(long version) {
+        return version >= MIN_DELEGATED_VERSION;
+    }
+
+    /** Returns the lowest version that supersedes every delegation issued until {@code wallTimeMillis}. */
+    public static long getRevokingVersion(long wallTimeMillis) {
+        return (wallTimeMillis / 1000 + 1) * VERSION_COUNT;
     }
 
     /** Returns the version for a publish at {@code wallTimeMillis}, so that hosts without shared memory sign rising ones. */

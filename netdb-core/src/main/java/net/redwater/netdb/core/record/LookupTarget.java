@@ -25,6 +25,11 @@ public sealed interface LookupTarget permits RecordKey, ServiceAddress, Authoriz
         };
     }
 
+    /** Returns the text that {@link #parse} accepts. It has a service's secret and a client's private key, so it must not be logged. */
+    default String toSecretText() {
+        return toString();
+    }
+
     RecordKey getKey();
 
     RecordType getRecordType();

@@ -20,10 +20,14 @@ public enum RejectionReason {
     DELEGATION_EXPIRED(12, "the delegation has expired; create a new one from the master key"),
     DELEGATION_FUTURE_DATED(
             13, "the delegation's issue time is in the future; check the clock of the master key's host"),
-    DELEGATION_SUPERSEDED(14, "a newer delegation has superseded this one"),
+    DELEGATION_SUPERSEDED(14, "a newer delegation, or a withdrawal by the master key, has superseded this delegation"),
     VERSION_NOT_DELEGATED(15, "the record's version is outside the range that its delegation permits"),
     VERSIONS_EXHAUSTED(16, "a record has the highest version that this key may sign; create a new delegation"),
-    NOT_AUTHORIZED(17, "the service admits only authorized clients, and this lookup has no client key that it lists");
+    NOT_AUTHORIZED(17, "the service admits only authorized clients, and this lookup has no client key that it lists"),
+    READERS_WIDENED(
+            18,
+            "the service is restricted to authorized clients, and this record would admit others; give the current list, or"
+                    + " widen it explicitly with --widen-readers, \"widen_readers\": true or ReaderPolicy.WIDEN");
 
     private final int code;
     private final String description;

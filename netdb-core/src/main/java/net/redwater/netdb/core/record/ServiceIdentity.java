@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A service's signing key and its address.
  *
- * @param delegation null for the master key. A delegated key's {@code seed} reveals nothing of the master key's.
+ * @param delegation null for the master key. A delegated key's {@code seed} reveals nothing of the master key's. It starts
+ *     with the service's host tag key, and its other 128 bits are its own.
  */
 public record ServiceIdentity(
         byte[] seed,
         SigningKeyPair signingKeyPair,
         ServiceAddress address,
         @Nullable Delegation delegation) implements Identity {
+    private static final int HOST_TAG_KEY_BYTES = 16;
+
     /** Returns the master key of {@code seed}. */
     public static ServiceIdentity derive(CryptoSuite crypto, byte[] seed) {
         SigningKeyPair signingKeyPair = deriveSigningKeyPair(crypto, seed);
@@ -69,6 +72,7 @@ public record ServiceIdentity(
         }
         byte[] delegatedSeed = crypto.deriveKey(
                 seed, "netdb delegated seed " + issuedAt.getEpochSecond() + " " + expiresAt.getEpochSecond());
+        System.arraycopy(deriveHostTagKey(crypto), 0, delegatedSeed, 0, HOST_TAG_KEY_BYTES);
         SigningKeyPair keyPair = deriveSigningKeyPair(crypto, delegatedSeed);
         return new ServiceIdentity(
                 delegatedSeed,
@@ -85,6 +89,11 @@ public record ServiceIdentity(
     /** Returns the target with which hosts that share this key can read each other's records, whoever else is authorized. */
     public AuthorizedAddress deriveHostTarget(CryptoSuite crypto) {
         return new AuthorizedAddress(address, ClientKey.of(crypto.deriveKey(seed, "netdb host client key")));
+    }
+
+    /** Returns the key, shared by the master key and its delegated keys, with which hosts recognize a record's clients. */
+    byte[] deriveHostTagKey(CryptoSuite crypto) {
+        return Arrays.copyOf(delegation == null ? crypto.deriveKey(seed, "netdb host tag") : seed, HOST_TAG_KEY_BYTES);
     }
 
     @Override

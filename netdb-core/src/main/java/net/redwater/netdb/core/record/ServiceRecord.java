@@ -56,6 +56,12 @@ public record ServiceRecord(
         return new ServiceRecord(entryPoints, options, Objects.requireNonNull(clients, "clients"));
     }
 
+    /** Returns whether someone can read this record who cannot read {@code other}. */
+    public boolean hasReaderOutside(ServiceRecord other) {
+        return other.authorizedClients != null
+                && (authorizedClients == null || !other.authorizedClients.containsAll(authorizedClients));
+    }
+
     /** Parses the plaintext of a record that is within the size limit and expires at {@code recordExpiryMillis}. */
     public static ServiceRecord decode(byte[] plaintext, long recordExpiryMillis) {
         ByteReader reader = new ByteReader(plaintext);

@@ -12,6 +12,8 @@ public interface Storage {
         REPLICA_STATE,
         /** The highest version that each identity has seen or published, under keyed hashes (R2). */
         VERSIONS,
+        /** The readers of each restricted service that this router has hosted, under keyed hashes. */
+        RESTRICTIONS,
         /** The floodfill table. */
         MEMBERSHIP,
         /** Small values under ASCII names, such as the first hops. */

@@ -41,7 +41,8 @@ class ClientTest {
                 "ENTRY_POINTS_EXPIRED",
                 "DELEGATION_SUPERSEDED",
                 "VERSIONS_EXHAUSTED",
-                "NOT_AUTHORIZED"
+                "NOT_AUTHORIZED",
+                "READERS_WIDENED"
             })
     void refusesAnInvalidRecordThatEveryReplicaServes(RejectionReason reason) {
         serveEverywhere(fixture.records.createInvalid(reason, nowMillis));

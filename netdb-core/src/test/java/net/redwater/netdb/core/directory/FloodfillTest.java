@@ -30,7 +30,8 @@ class FloodfillTest {
                 "ENTRY_POINTS_EXPIRED",
                 "DELEGATION_SUPERSEDED",
                 "VERSIONS_EXHAUSTED",
-                "NOT_AUTHORIZED"
+                "NOT_AUTHORIZED",
+                "READERS_WIDENED"
             })
     void refusesAnInvalidRecordWithItsReason(RejectionReason reason) {
         assertThat(store(fixture.records.createInvalid(reason, nowMillis)))

@@ -132,7 +132,7 @@ class RecordFormatTest {
         AuthorizedAddress target = new AuthorizedAddress(address, key);
         assertThat(key.text()).startsWith("rwcs");
         assertThat(key.derivePublicKey(records.crypto).text()).startsWith("rwcp");
-        assertThat(LookupTarget.parse(" " + target.toString().toUpperCase(Locale.ROOT) + "\n"))
+        assertThat(LookupTarget.parse(" " + target.toSecretText().toUpperCase(Locale.ROOT) + "\n"))
                 .isEqualTo(target);
         assertThatThrownBy(() -> new ClientPublicKey(key.text()))
                 .hasMessageContaining("rwcp")

@@ -87,7 +87,8 @@ public final class TestRecords {
                     ENTRY_POINTS_EXPIRED,
                     DELEGATION_SUPERSEDED,
                     VERSIONS_EXHAUSTED,
-                    NOT_AUTHORIZED -> throw new IllegalArgumentException("no single record is " + reason);
+                    NOT_AUTHORIZED,
+                    READERS_WIDENED -> throw new IllegalArgumentException("no single record is " + reason);
         };
     }
 

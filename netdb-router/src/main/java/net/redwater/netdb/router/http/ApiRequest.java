@@ -18,6 +18,12 @@ record ApiRequest(
         byte[] body,
         Endpoint client,
         Endpoint server) {
+    /** Omits the path, which may contain a service's address and a client's private key. */
+    @Override
+    public String toString() {
+        return "ApiRequest";
+    }
+
     Optional<String> findQueryParameter(String name) {
         return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
     }

@@ -17,6 +17,7 @@ import java.util.Map;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -25,14 +26,14 @@ import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 
 /** The body of every request that publishes a service. */
-record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole role) {
+record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole role, ReaderPolicy policy) {
 
     /** Parses {@code body}, or throws an {@link IllegalArgumentException} that names the field and omits the key. */
     static PublishRequest parse(byte[] body) {
         JsonNode root = requireObject(
                 parseJson(body),
                 "request body",
-                List.of("key", "entry_points", "options", "authorized_clients", "standby"));
+                List.of("key", "entry_points", "options", "authorized_clients", "widen_readers", "standby"));
         ServiceIdentity identity = ServiceKeyFile.parse(requireText(root.path("key"), "key"));
         List<EntryPoint> entryPoints = new ArrayList<>();
         for (JsonNode entryPoint : requireType(root.path("entry_points"), "entry_points", JsonNodeType.ARRAY)) {
@@ -43,16 +44,14 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole r
             requireType(root.path("options"), "options", JsonNodeType.OBJECT)
                     .forEachEntry((name, value) -> options.put(name, requireText(value, "options." + name)));
         }
-        boolean standby = root.hasNonNull("standby")
-                && requireType(root.path("standby"), "standby", JsonNodeType.BOOLEAN)
-                        .booleanValue();
         return new PublishRequest(
                 identity,
                 new ServiceRecord(
                         entryPoints,
                         options,
                         root.has("authorized_clients") ? parseClients(root.path("authorized_clients")) : null),
-                standby ? HostRole.STANDBY : HostRole.PRIMARY);
+                parseFlag(root, "standby") ? HostRole.STANDBY : HostRole.PRIMARY,
+                parseFlag(root, "widen_readers") ? ReaderPolicy.WIDEN : ReaderPolicy.KEEP_RESTRICTION);
     }
 
     /** Parses the body of a withdrawal, which has only the key. */
@@ -68,6 +67,11 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole r
                         saved.expiresAt().toEpochMilli() - network.parameters().serviceLifetimeMillis())
                 : record;
         return ResultJson.encodePublish(result, identity.address(), published);
+    }
+
+    private static boolean parseFlag(JsonNode root, String name) {
+        return root.hasNonNull(name)
+                && requireType(root.path(name), name, JsonNodeType.BOOLEAN).booleanValue();
     }
 
     /** Refuses null too: a caller's missing list must not admit everyone. */

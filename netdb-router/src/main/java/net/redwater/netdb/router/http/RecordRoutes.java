@@ -54,7 +54,7 @@ record RecordRoutes(Router router, NamedClients clients) {
             throw new IllegalArgumentException(
                     "standby is true, but only /v1/services and /v1/publications keep watching the record");
         }
-        return router.publishOnce(publish.identity(), publish.record())
+        return router.publishOnce(publish.identity(), publish.record(), publish.policy())
                 .thenApply(result -> publish.encodeResult(result, router.getNetwork()))
                 .thenApply(ResultJson::toResponse);
     }

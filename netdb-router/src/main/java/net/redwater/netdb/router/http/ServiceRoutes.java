@@ -28,7 +28,7 @@ record ServiceRoutes(Router router) {
     private CompletableFuture<ApiResponse> registerService(ApiRequest request) {
         PublishRequest publish = PublishRequest.parse(request.body());
         return router.getServices()
-                .register(publish.identity(), publish.record(), publish.role())
+                .register(publish.identity(), publish.record(), publish.role(), publish.policy())
                 .thenApply(result -> publish.encodeResult(result, router.getNetwork()))
                 .thenApply(ResultJson::toResponse);
     }
@@ -107,7 +107,8 @@ record ServiceRoutes(Router router) {
                     subscriber.accept(publish.encodeResult(result, router.getNetwork()));
                 }
             };
-            Publication publication = router.publish(publish.identity(), publish.record(), publish.role(), observer);
+            Publication publication =
+                    router.publish(publish.identity(), publish.record(), publish.role(), publish.policy(), observer);
             return publication::close;
         }));
     }

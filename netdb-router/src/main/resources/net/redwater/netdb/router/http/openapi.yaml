@@ -436,6 +436,9 @@ components:
       properties:
         key: { $ref: "#/components/schemas/ServiceKey" }
         authorized_clients: { $ref: "#/components/schemas/AuthorizedClients" }
+        widen_readers:
+          type: boolean
+          description: Permit this request to add authorized clients or to admit everyone. Otherwise that is REJECTED.
         standby:
           type: boolean
           description: Publish only if no other host's record is live, or when it is about to lapse. Not for /v1/records.

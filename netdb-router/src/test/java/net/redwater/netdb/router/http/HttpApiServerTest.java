@@ -211,6 +211,28 @@ final class HttpApiServerTest {
     }
 
     @Test
+    void anotherRouterWidensTheReadersOnlyWhenToldTo() throws Exception {
+        ObjectNode restricted = createBody(1);
+        restricted.putArray("authorized_clients");
+        api.callOperation("publishRecord", restricted, 200);
+        try (Router host = network.startRouter("widening");
+                HttpApiServer hostServer = HttpApiServer.start(host)) {
+            ValidatingApiClient hostApi = new ValidatingApiClient(hostServer, host.getApiToken());
+            assertThat(hostApi.callOperation("publishRecord", createBody(2), 400)
+                            .get("message")
+                            .asText())
+                    .contains("widen_readers");
+            hostApi.callOperation("registerService", createBody(2).put("standby", true), 400);
+            assertThat(hostApi.callOperation("getHealth", 503).toString()).contains("authorized clients");
+            api.callOperation("lookupRecord", address, 400);
+
+            hostApi.callOperation("registerService", createBody(2).put("widen_readers", "yes"), 400);
+            hostApi.callOperation("registerService", createBody(2).put("widen_readers", true), 200);
+            api.callOperation("lookupRecord", address, 200);
+        }
+    }
+
+    @Test
     void registeredServiceIsRepublishedAfterRestartUntilWithdrawn() throws Exception {
         long version;
         try (Router host = network.startRouter("host");

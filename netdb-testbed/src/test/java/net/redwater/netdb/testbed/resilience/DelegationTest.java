@@ -120,6 +120,24 @@ class DelegationTest {
         assertThat(reader.lookup(master.address())).isEqualTo(new OperationResult.NotFound(true));
     }
 
+    @Test
+    void onlyALaterDelegationUndoesTheMasterKeysWithdrawal() {
+        ServiceIdentity used = delegate(DAY_MILLIS);
+        assertSaved(thief, used, record);
+        network.advanceTime(5000);
+        ServiceIdentity unused = delegate(DAY_MILLIS);
+        assertThat(network.awaitResult(host.getPublisher(master)::withdraw)).isInstanceOf(OperationResult.Saved.class);
+
+        network.advanceTime(2000);
+        assertThat(thief.publish(used, record)).isEqualTo(SUPERSEDED);
+        assertThat(thief.publish(unused, record)).isEqualTo(SUPERSEDED);
+        assertThat(network.getRouter(23).publish(used, record)).isEqualTo(SUPERSEDED);
+        assertThat(reader.lookup(master.address())).isEqualTo(new OperationResult.NotFound(true));
+
+        assertSaved(host, delegate(DAY_MILLIS), record);
+        assertFound(reader, master, record);
+    }
+
     private ServiceIdentity delegate(long validityMillis) {
         Instant now = Instant.ofEpochMilli(network.getTimeMillis());
         return master.delegate(network.getCrypto(), now, now.plusMillis(validityMillis));

@@ -5,6 +5,7 @@ import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
@@ -18,8 +19,13 @@ final class RecordedPublication implements PublicationListener {
 
     static RecordedPublication start(
             SimulatedRouter host, ServiceIdentity service, ServiceRecord record, HostRole role) {
+        return start(host, service, record, role, ReaderPolicy.KEEP_RESTRICTION);
+    }
+
+    static RecordedPublication start(
+            SimulatedRouter host, ServiceIdentity service, ServiceRecord record, HostRole role, ReaderPolicy policy) {
         RecordedPublication publication = new RecordedPublication();
-        host.getPublisher(service).hostService(record, role, publication);
+        host.getPublisher(service).hostService(record, role, policy, publication);
         return publication;
     }
 

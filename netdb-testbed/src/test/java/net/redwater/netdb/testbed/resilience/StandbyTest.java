@@ -102,12 +102,14 @@ class StandbyTest {
     void primaryThatUpdatesItsRecordOftenStillLearnsThatItWasSuperseded() {
         RecordedPublication.start(firstHost, master, firstRecord, HostRole.PRIMARY);
         network.advanceTime(400_000);
-        RecordedPublication update =
-                RecordedPublication.start(firstHost, master, network.createRecord(), HostRole.PRIMARY);
+        RecordedPublication.start(firstHost, master, network.createRecord(), HostRole.PRIMARY);
         network.advanceTime(10_000);
         SignedRecord other = assertSaved(secondHost, master, secondRecord);
+        network.advanceTime(120_000);
+        RecordedPublication update =
+                RecordedPublication.start(firstHost, master, network.createRecord(), HostRole.PRIMARY);
 
-        network.advanceTime(130_000);
+        network.advanceTime(10_000);
         assertThat(update.supersedingVersions).containsExactly(other.getHeader().version());
     }
 
