@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
 import net.redwater.netdb.testbed.history.Operation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scenario's limits on time.
@@ -26,9 +27,15 @@ record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifet
         return Math.min(wallTimeMillis, timeMicros / 1000 + usualErrorMillis + 1);
     }
 
-    /** Returns the earliest expiry of a record that {@code lookup} may return. */
-    long getMinExpiryMillis(Operation lookup) {
-        return lookup.endMicros() / 1000 + Math.max(lookup.clockOffsetMillis(), -maxErrorMillis);
+    /**
+     * Returns whether the record that {@code lookup} returned had expired, by the reader's clock or in true time beyond the
+     * tolerated error. A publisher's clock that is far behind understates the expiry, so the true time of {@code publish} counts too.
+     */
+    boolean isExpired(Operation lookup, @Nullable Operation publish) {
+        long trueExpiryMillis = Math.max(
+                lookup.expiresAtMillis(), publish == null ? 0 : publish.startMicros() / 1000 + serviceLifetimeMillis);
+        return lookup.expiresAtMillis() < lookup.getEndWallTimeMillis()
+                || trueExpiryMillis < lookup.endMicros() / 1000 - maxErrorMillis;
     }
 
     /** Returns whether the reader's clock has stepped, and the record of {@code save} has expired by that clock alone. */

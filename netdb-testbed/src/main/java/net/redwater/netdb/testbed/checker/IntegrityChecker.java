@@ -59,7 +59,7 @@ final class IntegrityChecker {
         if (publish != null && !hasSameContent(lookup, publish)) {
             return "content that the owner had not published";
         }
-        if (lookup.expiresAtMillis() < truth.getClockBounds().getMinExpiryMillis(lookup)) {
+        if (truth.getClockBounds().isExpired(lookup, publish)) {
             return "expired record";
         }
         Operation previous = newestAnswers.get(lookup.key());

@@ -4,6 +4,7 @@ import static net.redwater.netdb.testbed.exploration.ScenarioDraft.SECOND_MILLIS
 import static net.redwater.netdb.testbed.exploration.ScenarioDraft.TARGET_RANK;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.testbed.scenario.DiskState;
@@ -29,11 +30,12 @@ final class CorrelatedFaults {
         groupSize = Math.min(floodfillCount, ReplicaGroups.GROUP_SIZE);
     }
 
-    void addSharedClockSteps() {
-        addSharedClockStep(draft.generateMillis(5, 25));
-        if (random.nextBoolean()) {
-            addSharedClockStep(draft.generateMillis(45, 75));
-        }
+    void addMinorityClockSteps() {
+        addSharedClockSteps(this::generateMinorityCount);
+    }
+
+    void addMajorityClockSteps() {
+        addSharedClockSteps(() -> random.nextInt((floodfillCount + 1) / 2, floodfillCount + 1));
     }
 
     void addRollbacks() {
@@ -70,17 +72,20 @@ final class CorrelatedFaults {
     void addCombination() {
         addRetiredKey(addDelegations(draft.generateMillis(0, 30)) + draft.generateMillis(0, 40));
         addRollback(draft.generateMillis(5, 60));
-        addSharedClockStep(draft.generateMillis(5, 60));
+        addSharedClockStep(draft.generateMillis(5, 60), generateMinorityCount());
     }
 
-    private void addSharedClockStep(long atMillis) {
+    private void addSharedClockSteps(IntSupplier steppedCounts) {
+        addSharedClockStep(draft.generateMillis(5, 25), steppedCounts.getAsInt());
+        if (random.nextBoolean()) {
+            addSharedClockStep(draft.generateMillis(45, 75), steppedCounts.getAsInt());
+        }
+    }
+
+    private void addSharedClockStep(long atMillis, int steppedCount) {
         long faultMillis = draft.generateMillis(8, 40);
         String direction = draft.selectValue(List.of("forward", "backward"));
         long stepMillis = (long) draft.selectValue(CLOCK_STEP_SECONDS) * SECOND_MILLIS;
-        // Half of the draws are between a third and a half of the floodfills, where votes on the time are closest.
-        int steppedCount = random.nextBoolean()
-                ? random.nextInt(1, floodfillCount + 1)
-                : random.nextInt(floodfillCount / 3, floodfillCount / 2 + 1);
         int otherCount = floodfillCount - steppedCount;
         int silentCount =
                 draft.selectValue(List.of(0, otherCount, Math.max(0, otherCount - 2), random.nextInt(otherCount + 1)));
@@ -168,6 +173,11 @@ final class CorrelatedFaults {
         return targeted
                 ? draft.beginGroupFault(kind, atMillis, faultMillis, ReplicaGroup.ALL, skipCount)
                 : draft.beginFault(kind, atMillis, faultMillis, Role.FLOODFILL);
+    }
+
+    /** Most draws are above a third of the floodfills, where votes on the time are closest. */
+    private int generateMinorityCount() {
+        return random.nextInt(random.nextInt(4) == 0 ? 1 : floodfillCount / 3, (floodfillCount + 1) / 2);
     }
 
     private int generateMajorityOfGroup() {

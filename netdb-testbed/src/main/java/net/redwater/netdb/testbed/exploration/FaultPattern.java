@@ -36,15 +36,17 @@ public enum FaultPattern {
     UPLINK_SURGE,
     /** A surge of lookups and publishes meets slow processors. */
     PROCESSOR_SURGE,
-    /** Any number of floodfills and readers step their clocks by one offset, while others may be paused or cut off. */
+    /** A minority of the floodfills and any readers step their clocks by one offset, while others may be paused or cut off. */
     SHARED_CLOCK_STEP,
+    /** The same with half or more of the floodfills, so that a vote on the time can have a wrong result. */
+    MAJORITY_CLOCK_STEP,
     /** Replicas of a key are restored from backups of any age, while its other replicas may be paused or cut off. */
     ROLLBACK,
     /** A service moves to a new delegation. Its retired key publishes while replicas restart empty and others are paused. */
     RETIRED_KEY,
     /** A service moves to a new delegation and stops. Its retired key publishes until long after the last record has expired. */
     LAPSED_SERVICE,
-    /** A shared clock step, a rollback and a retired key, at independent times. */
+    /** A minority's clock step, a rollback and a retired key, at independent times. */
     COMBINED;
 
     private static final int SET_SIZE = 8;
@@ -55,7 +57,14 @@ public enum FaultPattern {
 
     /** Above {@link #LAST_FIXED_SEED}, the patterns of the second quarter of each block. */
     private static final List<FaultPattern> THIRD_SET = List.of(
-            SHARED_CLOCK_STEP, ROLLBACK, RETIRED_KEY, COMBINED, SHARED_CLOCK_STEP, ROLLBACK, LAPSED_SERVICE, COMBINED);
+            SHARED_CLOCK_STEP,
+            ROLLBACK,
+            RETIRED_KEY,
+            COMBINED,
+            MAJORITY_CLOCK_STEP,
+            ROLLBACK,
+            LAPSED_SERVICE,
+            COMBINED);
 
     /** Returns the pattern of the scenario that {@code seed} generates. */
     public static FaultPattern fromSeed(long seed) {

@@ -45,7 +45,7 @@ public final class ScenarioGenerator {
                     case MEMBERSHIP_CHANGES -> 180;
                     case REMOVED_REPLICAS -> 200;
                     case UPLINK_SURGE, PROCESSOR_SURGE -> 45;
-                    case SMALL_STORES, SHARED_CLOCK_STEP, COMBINED -> 120;
+                    case SMALL_STORES, SHARED_CLOCK_STEP, MAJORITY_CLOCK_STEP, COMBINED -> 120;
                     case RETIRED_KEY -> 150;
                     case LAPSED_SERVICE -> 220;
                     default -> 100;
@@ -128,7 +128,7 @@ public final class ScenarioGenerator {
         // In these patterns the target's record has to outlive its faults.
         boolean longLived = switch (pattern) {
             case REMOVED_REPLICAS, SMALL_STORES, RETIRED_KEY -> true;
-            case CLOCK_STEPS, SHARED_CLOCK_STEP, ROLLBACK, COMBINED -> random.nextBoolean();
+            case CLOCK_STEPS, SHARED_CLOCK_STEP, MAJORITY_CLOCK_STEP, ROLLBACK, COMBINED -> random.nextBoolean();
             default -> false;
         };
         return longLived ? draft.generateMillis(300, 600) : draft.generateMillis(40, 120);
@@ -155,7 +155,8 @@ public final class ScenarioGenerator {
             case CLOCK_STEPS -> targeted.addClockSteps();
             case SUSPENDS -> targeted.addSuspends();
             case UPLINK_SURGE, PROCESSOR_SURGE -> targeted.addSurge();
-            case SHARED_CLOCK_STEP -> correlated.addSharedClockSteps();
+            case SHARED_CLOCK_STEP -> correlated.addMinorityClockSteps();
+            case MAJORITY_CLOCK_STEP -> correlated.addMajorityClockSteps();
             case ROLLBACK -> correlated.addRollbacks();
             case RETIRED_KEY -> correlated.addRetiredKeyWithEmptyDisks();
             case LAPSED_SERVICE -> correlated.addLapsedService();

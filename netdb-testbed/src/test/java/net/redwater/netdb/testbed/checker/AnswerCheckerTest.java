@@ -190,6 +190,20 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void measuresTheAgeOfARecordFromAClockThatIsAnHourBehindInTrueTime() {
+        long version = SyntheticRun.toMicros(20 - 3600) / 1000;
+        run.addPublish(20, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
+        run.setReaderClockOffset(-3700);
+        run.addLookup(30, createFound(version, true));
+        run.addLookup(739.5, createFound(version, true));
+
+        assertThat(run.checkHistory(0).findings().getDescriptions(FindingKind.PROMISE_2))
+                .singleElement()
+                .asString()
+                .contains("expired record", "from 739.500 s");
+    }
+
+    @Test
     void coversConfirmedAnswersWhileSybilsOwnTheClosestGroup() {
         run.setSeniors(IntStream.range(16, 24).toArray());
         run.addSave(20, true);
