@@ -173,7 +173,9 @@ final class AntiEntropy {
         }
 
         private void handleReport(@Nullable SessionReport newReport) {
+            assert dueMillis == Long.MIN_VALUE : "a session ended twice";
             if (newReport != null) {
+                assert report == null || report.startMillis() <= newReport.startMillis();
                 boolean isRepetition = report != null
                         && report.startMillis() >= requestedMillis
                         && report.differsOnlyInTime(newReport);

@@ -7,18 +7,27 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.KeyRegion;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** Closes the gaps for which the session reports suffice, and asks for the sessions that the others need (R7). */
 final class CatchUp {
+    private static final int MAX_PUBLISHED_KEY_COUNT = 65_536;
+
     private final Clock clock;
     private final NetworkParameters parameters;
     private final AntiEntropy antiEntropy;
     private final Supplier<GapEvaluator> evaluatorFactory;
+
+    /** The monotonic time at which a publisher last stored the held version of a key, while the key was in a gap. */
+    private final Map<RoutingKey, Long> publishMillisByKey = new BoundedMap<>(MAX_PUBLISHED_KEY_COUNT);
 
     /** The gaps are evaluated again only at this time, or for a new report, because an outage may leave hundreds open for long. */
     private long nextGapEvaluationMillis = Long.MIN_VALUE;
@@ -60,6 +69,7 @@ final class CatchUp {
         neededStartTimes = new LinkedHashMap<>();
         nextGapEvaluationMillis = Long.MAX_VALUE;
         for (Gap gap : gaps) {
+            assert gap.groupMask() != 0 && (!gap.isRestart() || gap.groupMask() == ReplicaGroups.ALL_GROUPS);
             // After the longest retention, every version that the gap may lack has expired.
             long endMillis = gap.startMillis() + parameters.getMaxRetentionMillis();
             if (nowMillis < endMillis && !evaluator.isClosed(gap, gap.region(), nowMillis)) {
@@ -74,6 +84,9 @@ final class CatchUp {
                         Math.min(nextGapEvaluationMillis, nowMillis < overdueMillis ? overdueMillis : endMillis);
             }
         }
+        if (openGaps.isEmpty()) {
+            publishMillisByKey.clear();
+        }
         evaluatedReportRevision = antiEntropy.getReportRevision();
         hasSkippedKeys = neededStartTimes.keySet().stream()
                 .map(antiEntropy::findReport)
@@ -81,12 +94,26 @@ final class CatchUp {
         return openGaps;
     }
 
-    /** A version from after the gap supersedes all that the gap may lack. A full store leaves out single keys of a region. */
-    boolean isKeyRecovered(Gap gap, KeyRegion key, @Nullable SignedRecord record) {
-        long startWallMillis = clock.getWallTimeMillis() - (clock.getMonotonicMillis() - gap.startMillis());
-        return (record != null
-                        && record.getHeader().publishTimeMillis() > startWallMillis + parameters.maxClockSkewMillis())
-                || (hasSkippedKeys && evaluatorFactory.get().isClosed(gap, key, clock.getMonotonicMillis()));
+    void recordPublish(RoutingKey routingKey) {
+        publishMillisByKey.put(routingKey, clock.getMonotonicMillis());
+    }
+
+    /** Returns whether {@code gap} is closed for one key, under which {@code record} is held. */
+    boolean isKeyRecovered(Gap gap, RoutingKey routingKey, @Nullable SignedRecord record) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (record != null) {
+            RecordHeader header = record.getHeader();
+            long ageMillis = nowMillis - gap.startMillis();
+            if (ageMillis >= parameters.getRetentionMillis(header.type())
+                    || CatchUpRules.supersedesEarlierSaves(
+                            header,
+                            publishMillisByKey.getOrDefault(routingKey, Long.MIN_VALUE) >= gap.startMillis(),
+                            clock.getWallTimeMillis() - ageMillis + parameters.maxClockSkewMillis())) {
+                return true;
+            }
+        }
+        // A full store leaves out single keys of a region.
+        return hasSkippedKeys && evaluatorFactory.get().isClosed(gap, KeyRegion.of(routingKey), nowMillis);
     }
 
     void requestSessions() {

@@ -1,8 +1,8 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -12,8 +12,23 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
  * replicas that hold the version or are not ready form a save. A read counts only ready replicas, so it meets a holder.
  */
 final class CatchUpRules {
-    /** A kept disk needs no majority of the peers, because a key must stay readable while most other floodfills are down. */
-    private static final int MIN_KEPT_DISK_PEER_COUNT = 2;
+    /** What a catch-up knows of the members of a key's groups. Each statement includes that their records were copied. */
+    interface Evidence {
+        /** Returns whether {@code member} was ready in {@code groups}. */
+        boolean isReady(ReplicaGroups groups, Contact member);
+
+        /** Returns whether {@code member} was ready in {@code groups}, or would be if its restart were known to be no rollback. */
+        boolean isKept(ReplicaGroups groups, Contact member);
+
+        /** Returns whether {@code member} knew its groups, and those that it awaits outside {@code groups} were copied too. */
+        boolean isCopied(ReplicaGroups groups, Contact member);
+
+        /** Returns whether all members of all sources were copied, and all whom they await. */
+        boolean hasCopiedAll();
+
+        /** See {@link CatchUpRules#isNetworkRestart}. */
+        boolean isNetworkRestart();
+    }
 
     private CatchUpRules() {}
 
@@ -47,14 +62,48 @@ final class CatchUpRules {
      * or has copied what is left on every disk that may hold such a version.
      *
      * @param sources the key's groups before the gap and since
-     * @param isCounted whether a member was ready in the given groups when its records were copied
-     * @param hasHeardAll whether the records of all members of {@code sources} were copied, and of all whom they await
      */
-    static boolean isGapClosed(
-            List<ReplicaGroups> sources, BiPredicate<ReplicaGroups, Contact> isCounted, boolean hasHeardAll) {
-        return sources.stream()
-                .anyMatch(
-                        groups -> hasHeardAll || QuorumPolicy.isRead(groups, member -> isCounted.test(groups, member)));
+    static boolean isGapClosed(List<ReplicaGroups> sources, Evidence evidence) {
+        for (ReplicaGroups groups : sources) {
+            if (QuorumPolicy.isRead(groups, member -> evidence.isReady(groups, member))
+                    || (QuorumPolicy.isRead(groups, member -> evidence.isKept(groups, member))
+                            && mayCountKeptDisks(
+                                    groups,
+                                    member -> evidence.isCopied(groups, member),
+                                    evidence.isNetworkRestart()))) {
+                return true;
+            }
+        }
+        return !sources.isEmpty() && evidence.hasCopiedAll();
+    }
+
+    /**
+     * Returns whether the disks of restarted replicas count toward a read, although each may have been rolled back: fewer than a
+     * third of each group were not copied. Promise 1 forbids waiting for those, and after a restart of the network for any senior.
+     */
+    static boolean mayCountKeptDisks(ReplicaGroups groups, Predicate<Contact> isCopied, boolean isNetworkRestart) {
+        return lacksFewerThanAThird(groups.closest(), isCopied)
+                && (isNetworkRestart || lacksFewerThanAThird(groups.senior(), isCopied));
+    }
+
+    /** Returns whether over two thirds of a floodfill and its {@code peerCount} peers have restarted together. */
+    static boolean isNetworkRestart(int peerCount, int restartedPeerCount) {
+        return 3 * (restartedPeerCount + 1) > 2 * (peerCount + 1);
+    }
+
+    /**
+     * Returns whether the version of {@code header} exceeds all that its key signed before a gap. A delegated version never
+     * counts: it ranks by its delegation, however late it is published, and a later one may have retired that.
+     *
+     * @param isStoredByPublisher whether a publisher has stored it since. To a clock that is behind, old versions look new.
+     * @param maxClockVersion the highest version that an accepted clock gave when the gap opened (R1)
+     */
+    static boolean supersedesEarlierSaves(RecordHeader header, boolean isStoredByPublisher, long maxClockVersion) {
+        // A version that is ahead of its own publish time continues an earlier one, and only the lower of the two dates
+        // it.
+        return header.delegation() == null
+                && isStoredByPublisher
+                && Math.min(header.version(), header.publishTimeMillis()) > maxClockVersion;
     }
 
     /**
@@ -68,12 +117,12 @@ final class CatchUpRules {
         return !hasRows && !isFoundersFirstStart;
     }
 
-    /**
-     * Returns whether enough peers have shown no later write counter than the disk's for the disk to count.
-     *
-     * @param isEmpty whether the disk has no write counter, as a founder's at its first start and one of release 0.1.0
-     */
-    static boolean isDiskVerified(boolean isEmpty, int peerCount, int heardCount) {
-        return 2 * (heardCount + 1) > peerCount + 1 || (!isEmpty && heardCount >= MIN_KEPT_DISK_PEER_COUNT);
+    /** Returns whether a founder's first disk counts: with it, a majority of its peers remember no earlier run. */
+    static boolean isFirstStartVerified(int peerCount, int heardCount) {
+        return 2 * (heardCount + 1) > peerCount + 1;
+    }
+
+    private static boolean lacksFewerThanAThird(List<Contact> group, Predicate<Contact> isCopied) {
+        return group.stream().filter(isCopied.negate()).count() <= QuorumPolicy.getMaxFaultCount(group);
     }
 }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -11,25 +12,54 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * For which keys, and in which of their groups, a replica is ready (R7). A peer that is catching up counts it by this.
  *
  * @param ranges the ranges in the tables that readers may be using
- * @param formerRanges ranges that it has left without losing a record, so that its successors can still count it
+ * @param formerRanges ranges that this process has left without losing a record, so that its successors can still count it
+ * @param keptRanges the former ranges of earlier processes, which are complete unless a restart was a rollback
  */
-record Coverage(List<ReplicaRange> ranges, List<ReplicaRange> formerRanges, List<Exclusion> exclusions) {
-    static final Coverage NONE = new Coverage(List.of(), List.of(), List.of());
+record Coverage(
+        List<ReplicaRange> ranges,
+        List<ReplicaRange> formerRanges,
+        List<ReplicaRange> keptRanges,
+        List<Exclusion> exclusions) {
+    static final Coverage NONE = new Coverage(List.of(), List.of(), List.of(), List.of());
+
+    /** A restart opens hundreds of gaps, which close together. Peers need to tell apart only the few that stay open. */
+    private static final int MAX_RESTART_EXCLUSION_COUNT = 64;
 
     /**
      * What peers need to know of a {@link Gap}.
      *
-     * @param awaitedPositions the former replicas that have not been heard, of which a peer with a new disk does not know
+     * @param awaitedPositions the former replicas that have not been heard, of which a peer with a new disk does not know. A restart awaits none, because their successors do.
      */
-    record Exclusion(KeyRegion region, int groupMask, int maxGroupSize, List<Long> awaitedPositions) {
+    record Exclusion(
+            KeyRegion region, int groupMask, int maxGroupSize, boolean isRestart, List<Long> awaitedPositions) {
+        /** Returns one exclusion of all keys in place of {@code exclusions}. */
+        private static Exclusion merge(List<Exclusion> exclusions) {
+            return new Exclusion(
+                    KeyRegion.ALL,
+                    ReplicaGroups.ALL_GROUPS,
+                    ReplicaGroups.GROUP_SIZE,
+                    exclusions.stream().allMatch(Exclusion::isRestart),
+                    exclusions.stream()
+                            .flatMap(exclusion -> exclusion.awaitedPositions.stream())
+                            .distinct()
+                            .toList());
+        }
+
         private static Exclusion read(ByteReader reader) {
             return new Exclusion(
-                    KeyRegion.read(reader), reader.readU8(), reader.readU8(), reader.readList(reader::readLong));
+                    KeyRegion.read(reader),
+                    reader.readU8(),
+                    reader.readU8(),
+                    reader.readBoolean(),
+                    reader.readList(reader::readLong));
         }
 
         private void write(ByteWriter writer) {
             region.write(writer);
-            writer.writeU8(groupMask).writeU8(maxGroupSize).writeList(awaitedPositions, writer::writeLong);
+            writer.writeU8(groupMask)
+                    .writeU8(maxGroupSize)
+                    .writeBoolean(isRestart)
+                    .writeList(awaitedPositions, writer::writeLong);
         }
     }
 
@@ -38,40 +68,52 @@ record Coverage(List<ReplicaRange> ranges, List<ReplicaRange> formerRanges, List
         Coverage coverage = new Coverage(
                 reader.readList(() -> ReplicaRange.read(reader)),
                 reader.readList(() -> ReplicaRange.read(reader)),
+                reader.readList(() -> ReplicaRange.read(reader)),
                 reader.readList(() -> Exclusion.read(reader)));
         reader.requireEnd();
         return coverage;
     }
 
-    /** Encodes what concerns {@code range}. If that exceeds {@code maxBytes}, it claims no readiness at all. */
+    /** Encodes what concerns {@code range}. To fit in {@code maxBytes}, it claims less readiness, or none. */
     byte[] encode(ReplicaRange range, int maxBytes) {
-        List<Exclusion> relevant = exclusions.stream()
-                .filter(exclusion -> range.intersects(exclusion.region))
-                .toList();
-        byte[] bytes = new Coverage(ranges, formerRanges, relevant).encode();
-        if (bytes.length <= maxBytes) {
-            return bytes;
+        List<Exclusion> relevant = new ArrayList<>(exclusions);
+        relevant.removeIf(exclusion -> !range.intersects(exclusion.region));
+        List<Exclusion> restarts =
+                relevant.stream().filter(Exclusion::isRestart).toList();
+        if (restarts.size() > MAX_RESTART_EXCLUSION_COUNT) {
+            relevant.removeIf(Exclusion::isRestart);
+            relevant.add(Exclusion.merge(restarts));
         }
-        List<Long> awaitedPositions = relevant.stream()
-                .flatMap(exclusion -> exclusion.awaitedPositions.stream())
-                .distinct()
-                .limit(Gap.MAX_AWAITED_COUNT)
-                .toList();
-        Exclusion all =
-                new Exclusion(KeyRegion.ALL, ReplicaGroups.ALL_GROUPS, ReplicaGroups.GROUP_SIZE, awaitedPositions);
-        return new Coverage(List.of(), List.of(), List.of(all)).encode();
+        byte[] bytes = encode(relevant);
+        if (bytes.length > maxBytes) {
+            bytes = encode(List.of(Exclusion.merge(relevant)));
+        }
+        return bytes.length > maxBytes ? NONE.encode(List.of()) : bytes;
+    }
+
+    /**
+     * Returns whether the replica at {@code position} knows that it has {@code region} in {@code groups}, or had it.
+     *
+     * @param areCurrent whether those are the current groups, which a former range says nothing about: the replica may have
+     *     regained the region without knowing it yet
+     */
+    boolean knowsGroups(long position, KeyRegion region, ReplicaGroups groups, boolean areCurrent) {
+        return groups.isAnswerCounted(position, getRangeMask(region, areCurrent, true));
     }
 
     /**
      * Returns whether the replica at {@code position} counts toward a read of {@code region} in {@code groups}.
      *
-     * @param areCurrent whether those are the current groups, which a former range says nothing about: the replica may have
-     *     regained the region without knowing it yet
+     * @param areCurrent as in {@link #knowsGroups}
+     * @param trustsKeptDisk whether to assume that its restarts were no rollbacks
      */
-    boolean isCounted(long position, KeyRegion region, ReplicaGroups groups, boolean areCurrent) {
-        int groupMask = getGroupMask(ranges, region) | (areCurrent ? 0 : getGroupMask(formerRanges, region));
+    boolean isCounted(
+            long position, KeyRegion region, ReplicaGroups groups, boolean areCurrent, boolean trustsKeptDisk) {
+        int groupMask = getRangeMask(region, areCurrent, trustsKeptDisk);
         for (Exclusion exclusion : exclusions) {
-            if (exclusion.region.intersects(region) && groups.closest().size() <= exclusion.maxGroupSize) {
+            if (!(trustsKeptDisk && exclusion.isRestart)
+                    && exclusion.region.intersects(region)
+                    && groups.closest().size() <= exclusion.maxGroupSize) {
                 groupMask &= ~exclusion.groupMask;
             }
         }
@@ -94,11 +136,18 @@ record Coverage(List<ReplicaRange> ranges, List<ReplicaRange> formerRanges, List
         return groupMask;
     }
 
-    private byte[] encode() {
+    private int getRangeMask(KeyRegion region, boolean areCurrent, boolean trustsKeptDisk) {
+        return getGroupMask(ranges, region)
+                | (areCurrent ? 0 : getGroupMask(formerRanges, region))
+                | (areCurrent || !trustsKeptDisk ? 0 : getGroupMask(keptRanges, region));
+    }
+
+    private byte[] encode(List<Exclusion> encodedExclusions) {
         ByteWriter writer = new ByteWriter();
         return writer.writeList(ranges, range -> range.write(writer))
                 .writeList(formerRanges, range -> range.write(writer))
-                .writeList(exclusions, exclusion -> exclusion.write(writer))
+                .writeList(keptRanges, range -> range.write(writer))
+                .writeList(encodedExclusions, exclusion -> exclusion.write(writer))
                 .toByteArray();
     }
 }

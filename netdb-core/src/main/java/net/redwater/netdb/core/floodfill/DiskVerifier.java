@@ -2,12 +2,9 @@ package net.redwater.netdb.core.floodfill;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongConsumer;
 import net.redwater.netdb.core.collection.BoundedMap;
-import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
@@ -15,19 +12,16 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
- * Tells a kept disk from an old or emptied one, which look the same from inside (R7). Peers remember each other's write
- * counters from reconciliation, and one that remembers a later counter than the disk's proves a rollback.
+ * Proves rollbacks (R7). Peers remember each other's write counters from reconciliation, and one that remembers a later counter
+ * than the disk's proves one. Without a proof, a restarted floodfill still catches up, but may count its disk in the end.
  */
 final class DiskVerifier {
     private static final byte[] ROW_KEY = "write tokens".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_TOKEN_COUNT = 512;
     private static final long SAVE_DELAY_MILLIS = 2000;
 
-    /** The peers that are told a new disk's first write counter at once, because none remembers that disk yet. */
-    private static final int FIRST_TOKEN_PEER_COUNT = 8;
-
-    /** The time for the first counter's fsync. */
-    private static final long FIRST_TOKEN_DELAY_MILLIS = 50;
+    /** Peers that restart no more than this before this floodfill, or after it, have restarted together with it. */
+    private static final long JOINT_RESTART_MILLIS = 5000;
 
     private final Environment environment;
     private final ReplicaState state;
@@ -39,14 +33,12 @@ final class DiskVerifier {
     /** Includes this floodfill's own token. It is stored apart from the records, so their loss alone needs no peer to detect. */
     private final Map<Long, WriteToken> tokensByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
 
-    private final Set<Long> heardPositions = new HashSet<>();
-    private Runnable listener = () -> {};
-    private boolean rolledBack;
-    private boolean decided;
-    private boolean saveScheduled;
+    /** For each peer that this process has heard, whether they have restarted together. */
+    private final Map<Long, Boolean> jointRestartsByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
 
-    /** Since when enough peers have been heard. */
-    private long verifiedMillis = Long.MAX_VALUE;
+    private LongConsumer listener = peerPosition -> {};
+    private boolean rolledBack;
+    private boolean saveScheduled;
 
     DiskVerifier(Environment environment, RouterIdentity identity, ReplicaState state) {
         this.environment = environment;
@@ -65,8 +57,8 @@ final class DiskVerifier {
         checkOwnToken(tokensByPosition.getOrDefault(position, WriteToken.NONE));
     }
 
-    /** Sets the listener that runs when a peer is first heard before the decision, and when a rollback is detected. */
-    void setListener(Runnable newListener) {
+    /** Sets the listener that gets the position of a peer that is first heard, has restarted, or has proven a rollback. */
+    void setListener(LongConsumer newListener) {
         listener = newListener;
     }
 
@@ -78,72 +70,42 @@ final class DiskVerifier {
         return position;
     }
 
-    /** May also become true after the decision, when a peer that was silent returns. */
+    /** May become true at any time, when a peer that was silent returns. */
     boolean isRolledBack() {
         return rolledBack;
     }
 
-    boolean isDecided() {
-        return decided;
-    }
-
     boolean hasHeard(long peerPosition) {
-        return heardPositions.contains(peerPosition);
+        return jointRestartsByPosition.containsKey(peerPosition);
     }
 
-    /**
-     * Decides that the disk counts, or asks for the sessions that this needs. It waits for every peer, or for a short time after
-     * enough of them, which also repairs a rollback that none can prove.
-     */
-    boolean tryVerify(AntiEntropy antiEntropy) {
-        long nowMillis = environment.clock().getMonotonicMillis();
-        List<Long> peerPositions = List.copyOf(antiEntropy.getPeerPositions());
-        int heardCount = (int) peerPositions.stream().filter(this::hasHeard).count();
-        if (CatchUpRules.isDiskVerified(loadedCounter == 0, peerPositions.size(), heardCount)) {
-            verifiedMillis = Math.min(verifiedMillis, nowMillis);
-        }
-        List<Long> pendingPositions = peerPositions.stream()
-                .filter(peer -> antiEntropy.findReport(peer) == null)
-                .toList();
-        if (pendingPositions.isEmpty() || nowMillis - GapEvaluator.SLOW_PEER_TIMEOUT_MILLIS >= verifiedMillis) {
-            recordDecision();
-            if (loadedCounter == 0) {
-                RandomSelection.selectElements(environment.random(), peerPositions, FIRST_TOKEN_PEER_COUNT)
-                        .forEach(peer -> antiEntropy.requestSession(peer, nowMillis + FIRST_TOKEN_DELAY_MILLIS));
-            }
-            return true;
-        }
-        for (long peer : pendingPositions) {
-            antiEntropy.requestSession(peer, startMillis);
-            if (verifiedMillis < Long.MAX_VALUE) {
-                antiEntropy.expediteRetry(peer, startMillis);
-            }
-        }
-        return false;
+    boolean hasRestartedTogether(long peerPosition) {
+        return jointRestartsByPosition.getOrDefault(peerPosition, false);
     }
 
-    /** Ends the verification. If the disk was rolled back, the state must have its gaps by now. */
-    void recordDecision() {
-        decided = true;
-        heardPositions.clear();
-        state.startWriting();
-    }
-
-    WriteToken.Pair createTokens(long peerPosition) {
+    WriteToken.Exchange createTokens(long peerPosition) {
         // Until a new counter is durable, the loaded one would overwrite a peer's proof of a rollback.
         long counter = state.getWriteCounter();
         WriteToken own = counter == loadedCounter ? WriteToken.NONE : createToken(counter);
         rememberToken(position, own);
-        return new WriteToken.Pair(own, tokensByPosition.getOrDefault(peerPosition, WriteToken.NONE));
+        return new WriteToken.Exchange(
+                own, tokensByPosition.getOrDefault(peerPosition, WriteToken.NONE), getRestartAgeMillis());
     }
 
-    void handleTokens(long peerPosition, WriteToken.Pair tokens) {
+    void handleTokens(long peerPosition, WriteToken.Exchange tokens) {
         rememberToken(peerPosition, tokens.sender());
         boolean wasRolledBack = rolledBack;
         checkOwnToken(tokens.receiver());
-        if ((!decided && heardPositions.add(peerPosition)) || rolledBack != wasRolledBack) {
-            listener.run();
+        Boolean isJointRestart =
+                !state.isFirstStart() && tokens.restartAgeMillis() <= getRestartAgeMillis() + JOINT_RESTART_MILLIS;
+        if (!isJointRestart.equals(jointRestartsByPosition.put(peerPosition, isJointRestart))
+                || rolledBack != wasRolledBack) {
+            listener.accept(peerPosition);
         }
+    }
+
+    private long getRestartAgeMillis() {
+        return state.isFirstStart() ? Long.MAX_VALUE : environment.clock().getMonotonicMillis() - startMillis;
     }
 
     private void checkOwnToken(WriteToken token) {

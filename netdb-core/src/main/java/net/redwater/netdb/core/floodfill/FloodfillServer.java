@@ -149,7 +149,7 @@ public final class FloodfillServer implements RequestHandler {
                         directChannel,
                         capacity,
                         loadControl::getQueueDelayMillis),
-                new StoreHandler(environment, loadControl, admission, placement, store, flooder),
+                new StoreHandler(environment, loadControl, admission, placement, store, readinessTracker, flooder),
                 new ReconciliationHandler(
                         environment, network.parameters(), placement, store, diskVerifier, readinessTracker));
     }

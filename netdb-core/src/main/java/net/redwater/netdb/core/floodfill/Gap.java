@@ -19,6 +19,8 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  *
  * @param groupMask the groups in which the replica is not ready
  * @param maxGroupSize the size to which the groups shrank, if that opened the gap. In larger groups the replica is ready.
+ * @param isRestart whether only a restart opened the gap, which may have been a rollback. The next start opens such gaps
+ *     again, so they are not stored.
  * @param startMillis the monotonic time from which every save counts this replica's own acknowledgment or none. Only sessions
  *     that start later are evidence.
  * @param sources the groups that can be read, the current ones last; empty if the region has too many different groups
@@ -28,6 +30,7 @@ record Gap(
         KeyRegion region,
         int groupMask,
         int maxGroupSize,
+        boolean isRestart,
         long startMillis,
         List<ReplicaGroups> sources,
         Set<Long> awaitedPositions) {
@@ -41,12 +44,14 @@ record Gap(
                 KeyRegion.read(reader),
                 reader.readU8(),
                 reader.readU8(),
+                false,
                 nowMillis - reader.readLong(),
                 reader.readList(() -> new ReplicaGroups(readGroup(reader, contacts), readGroup(reader, contacts))),
                 new LinkedHashSet<>(reader.readList(reader::readLong)));
     }
 
     void write(ByteWriter writer, List<Contact> contacts, long nowMillis) {
+        assert !isRestart;
         region.write(writer);
         writer.writeU8(groupMask).writeU8(maxGroupSize).writeLong(nowMillis - startMillis);
         writer.writeList(sources, groups -> {
@@ -58,13 +63,14 @@ record Gap(
 
     /** Returns the part of this gap in {@code subregion}, whose current groups are {@code groups}. */
     Gap withCurrentGroups(KeyRegion subregion, ReplicaGroups groups) {
+        assert (subregion.mask() & region.mask()) == region.mask() && region.intersects(subregion);
         List<ReplicaGroups> newSources = new ArrayList<>(sources);
         newSources.removeIf(source -> Set.copyOf(source.closest()).equals(Set.copyOf(groups.closest()))
                 && Set.copyOf(source.senior()).equals(Set.copyOf(groups.senior())));
         newSources.add(groups);
         List<Long> droppedPositions =
                 newSources.size() > MAX_SOURCE_COUNT ? getPositions(newSources.remove(1)) : List.of();
-        return new Gap(subregion, groupMask, maxGroupSize, startMillis, newSources, awaitedPositions)
+        return new Gap(subregion, groupMask, maxGroupSize, isRestart, startMillis, newSources, awaitedPositions)
                 .withAwaitedPositions(droppedPositions);
     }
 
@@ -73,12 +79,13 @@ record Gap(
                 .distinct()
                 .limit(MAX_AWAITED_COUNT)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        return new Gap(region, groupMask, maxGroupSize, startMillis, sources, merged);
+        assert merged.containsAll(awaitedPositions);
+        return new Gap(region, groupMask, maxGroupSize, isRestart, startMillis, sources, merged);
     }
 
     /** Returns a gap over {@code subregion} that no read can close, so that it lasts for the retention. */
     Gap withoutSources(KeyRegion subregion) {
-        return new Gap(subregion, groupMask, maxGroupSize, startMillis, List.of(), Set.of());
+        return new Gap(subregion, groupMask, maxGroupSize, isRestart, startMillis, List.of(), Set.of());
     }
 
     Stream<Contact> getMembers() {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.List;
 import java.util.Objects;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import org.jspecify.annotations.Nullable;
@@ -11,38 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownCoverage lets this floodfill count in the groups in which it is ready, such as those before a table change
  */
-record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCoverage) {
+record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCoverage, boolean isNetworkRestart) {
     /** How long a gap stays open for current members beyond a read quorum. Liars in that quorum may have hidden a version. */
     static final long SLOW_PEER_TIMEOUT_MILLIS = 2000;
 
     boolean isClosed(Gap gap, KeyRegion region, long nowMillis) {
-        List<Long> unheardPositions = findUnheardPositions(gap, region);
+        if (nowMillis < gap.startMillis()) {
+            return false;
+        }
         boolean isWaiting = nowMillis < gap.startMillis() + SLOW_PEER_TIMEOUT_MILLIS
-                && unheardPositions.stream().anyMatch(gap::isCurrentMember);
-        return nowMillis >= gap.startMillis()
-                && !isWaiting
-                && CatchUpRules.isGapClosed(
-                        gap.sources(),
-                        (groups, member) -> isCounted(gap, region, groups, member.getPosition()),
-                        unheardPositions.isEmpty() && hasHeardAllSources(gap, region));
-    }
-
-    /** A current member that does not know its groups yet cannot tell whom it has to wait for. */
-    private boolean hasHeardAllSources(Gap gap, KeyRegion region) {
-        return findInheritedPositions(gap).stream().allMatch(position -> findCoverage(gap, region, position) != null)
-                && gap.getAllPositions().stream().filter(gap::isCurrentMember).allMatch(position -> {
-                    Coverage coverage = findCoverage(gap, region, position);
-                    return coverage != null
-                            && gap.getCurrentGroups()
-                                    .isAnswerCounted(position, Coverage.getGroupMask(coverage.ranges(), region));
-                });
+                && findUnheardPositions(gap, region).stream().anyMatch(gap::isCurrentMember);
+        return !isWaiting && CatchUpRules.isGapClosed(gap.sources(), new ReportEvidence(this, gap, region));
     }
 
     /** Returns the floodfills with which another session may help to close {@code gap}. */
     List<Long> findNeededPositions(Gap gap) {
         return gap.getAllPositions().stream()
                 .filter(position -> findCoverage(gap, gap.region(), position) == null
-                        || !gap.sources().stream().allMatch(groups -> isCounted(gap, gap.region(), groups, position)))
+                        || !gap.sources().stream()
+                                .allMatch(groups -> isCounted(gap, gap.region(), groups, position, false)))
                 .toList();
     }
 
@@ -64,10 +52,10 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
                 .toList();
     }
 
-    private boolean isCounted(Gap gap, KeyRegion region, ReplicaGroups groups, long position) {
+    private boolean isCounted(Gap gap, KeyRegion region, ReplicaGroups groups, long position, boolean trustsKeptDisk) {
         Coverage coverage = findCoverage(gap, region, position);
         boolean areCurrent = groups.equals(gap.getCurrentGroups());
-        return coverage != null && coverage.isCounted(position, region, groups, areCurrent);
+        return coverage != null && coverage.isCounted(position, region, groups, areCurrent, trustsKeptDisk);
     }
 
     /** Returns the coverage of the floodfill at {@code position}, if its records in {@code region} have been copied. */
@@ -77,5 +65,47 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
         }
         SessionReport report = antiEntropy.findReport(position);
         return report != null && report.includes(region, gap.startMillis()) ? report.coverage() : null;
+    }
+
+    private record ReportEvidence(GapEvaluator evaluator, Gap gap, KeyRegion region) implements CatchUpRules.Evidence {
+        @Override
+        public boolean isReady(ReplicaGroups groups, Contact member) {
+            return evaluator.isCounted(gap, region, groups, member.getPosition(), false);
+        }
+
+        @Override
+        public boolean isKept(ReplicaGroups groups, Contact member) {
+            return evaluator.isCounted(gap, region, groups, member.getPosition(), true);
+        }
+
+        @Override
+        public boolean isCopied(ReplicaGroups groups, Contact member) {
+            Coverage coverage = evaluator.findCoverage(gap, region, member.getPosition());
+            return coverage != null
+                    && coverage.knowsGroups(member.getPosition(), region, groups, groups.equals(gap.getCurrentGroups()))
+                    && coverage.getAwaitedPositions(region).stream()
+                            .allMatch(position -> groups.getGroupMask(position) != 0 || isHeard(position));
+        }
+
+        /** A current member that does not know its groups yet cannot tell whom it has to wait for. */
+        @Override
+        public boolean hasCopiedAll() {
+            ReplicaGroups groups = gap.getCurrentGroups();
+            return gap.getAllPositions().stream().allMatch(this::isHeard)
+                    && evaluator.findInheritedPositions(gap).stream().allMatch(this::isHeard)
+                    && groups.getMembers().stream().map(Contact::getPosition).allMatch(position -> {
+                        Coverage coverage = evaluator.findCoverage(gap, region, position);
+                        return coverage != null && coverage.knowsGroups(position, region, groups, true);
+                    });
+        }
+
+        @Override
+        public boolean isNetworkRestart() {
+            return evaluator.isNetworkRestart;
+        }
+
+        private boolean isHeard(long position) {
+            return evaluator.findCoverage(gap, region, position) != null;
+        }
     }
 }

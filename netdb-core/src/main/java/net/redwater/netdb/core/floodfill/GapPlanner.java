@@ -15,7 +15,7 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.ReplicaRange;
 
 /**
- * Computes the gaps that a table change or a lost disk opens (R7, R8). Under XOR distance a range is no interval, so it is split
+ * Computes the gaps that a table change, a restart or a lost disk opens (R7, R8). Under XOR distance a range is no interval, so it is split
  * into the regions whose keys have the same groups, and each of those is read like one key. That covers absent keys too.
  *
  * @param table the current table
@@ -25,10 +25,9 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
     /** A random table needs a few hundred regions, but positions can be chosen so that their number grows exponentially. */
     private static final int MAX_REGION_COUNT = 2048;
 
-    /** Returns gaps over all of {@code range}, for a lost disk. */
-    List<Gap> createLossGaps(ReplicaRange range) {
-        Gap gap = new Gap(
-                KeyRegion.ALL, ReplicaGroups.ALL_GROUPS, ReplicaGroups.GROUP_SIZE, minStartMillis, List.of(), Set.of());
+    /** Returns gaps over all of {@code range}, for a restart or else for a lost disk. */
+    List<Gap> createDiskGaps(ReplicaRange range, boolean isRestart) {
+        Gap gap = createUnboundedGap(isRestart, minStartMillis);
         return splitRegion(KeyRegion.ALL, range::intersects, table).stream()
                 .map(region -> addCurrentGroups(gap, region))
                 .toList();
@@ -70,6 +69,7 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
                     region,
                     groupMask,
                     groupsShrank ? next.closest().size() : ReplicaGroups.GROUP_SIZE,
+                    false,
                     minStartMillis + (mustWait ? SlotSchedule.MAX_WRITE_LAG_MILLIS + StoreQuery.ATTEMPT_MILLIS : 0),
                     isPreviousReadable ? List.of(previous) : List.of(),
                     isPreviousReadable ? Set.of() : new LinkedHashSet<>(Gap.getPositions(previous)));
@@ -91,16 +91,21 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
             if (updatedGaps.size() > 2 * MAX_REGION_COUNT) {
                 long startMillis =
                         gaps.stream().mapToLong(Gap::startMillis).max().orElseThrow();
-                return List.of(new Gap(
-                        KeyRegion.ALL,
-                        ReplicaGroups.ALL_GROUPS,
-                        ReplicaGroups.GROUP_SIZE,
-                        startMillis,
-                        List.of(),
-                        Set.of()));
+                return List.of(createUnboundedGap(false, startMillis));
             }
         }
         return updatedGaps;
+    }
+
+    private static Gap createUnboundedGap(boolean isRestart, long startMillis) {
+        return new Gap(
+                KeyRegion.ALL,
+                ReplicaGroups.ALL_GROUPS,
+                ReplicaGroups.GROUP_SIZE,
+                isRestart,
+                startMillis,
+                List.of(),
+                Set.of());
     }
 
     private Gap addCurrentGroups(Gap gap, KeyRegion region) {

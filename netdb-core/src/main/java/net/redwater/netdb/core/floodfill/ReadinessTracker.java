@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells for which keys this floodfill's answers count, and drives the catch-up on which that depends (R7).
  *
- * <p>After a start it answers nothing until its disk is verified. From then on it is ready in the ranges that it has acquired,
- * except in their {@link Gap gaps}, which a lost disk or a table change opens. A pause, an isolation or overload opens none.
+ * <p>It is ready in the ranges that it has acquired, except in their {@link Gap gaps}, which a restart, a lost disk or a table
+ * change opens. A pause, an isolation or overload opens none.
  */
 final class ReadinessTracker {
     /** Lets one evaluation of the gaps take in the reports of many sessions. */
@@ -60,6 +62,12 @@ final class ReadinessTracker {
     private Cancellable evaluationTimer = Cancellable.NONE;
     private long evaluationMillis = Long.MAX_VALUE;
 
+    /** The former ranges from before this process, which a rollback may have left incomplete. */
+    private List<ReplicaRange> keptRanges = List.of();
+
+    /** A founder's first disk needs no catch-up, but its marker may have been restored with an image of the machine. */
+    private boolean firstStartUnverified;
+
     private boolean lossHandled;
 
     private record RetiredRange(ReplicaRange range, long endMillis) {}
@@ -81,10 +89,13 @@ final class ReadinessTracker {
         catchUp = new CatchUp(environment.clock(), parameters, antiEntropy, this::createEvaluator);
         catchUpCounter = environment
                 .metrics()
-                .getCounter("floodfill_catch_ups", "Catch-ups after a lost disk or a change of the floodfill table.");
+                .getCounter(
+                        "floodfill_catch_ups",
+                        "Catch-ups after a restart, a lost disk or a change of the floodfill table.");
         processStartMillis = diskVerifier.getStartMillis();
         table = membership.getTable();
-        diskVerifier.setListener(this::handleProgress);
+        firstStartUnverified = state.isFirstStart();
+        diskVerifier.setListener(this::handlePeerNews);
     }
 
     /** Returns the groups of {@code routingKey} in which an answer with {@code record} counts; 0 means NOT_READY. */
@@ -104,7 +115,7 @@ final class ReadinessTracker {
         for (Gap gap : state.gaps) {
             if ((groupMask & gap.groupMask()) != 0
                     && gap.region().intersects(key)
-                    && !catchUp.isKeyRecovered(gap, key, record)) {
+                    && !catchUp.isKeyRecovered(gap, routingKey, record)) {
                 groupMask &= ~gap.groupMask();
                 catchUp.expediteSessions(gap);
             }
@@ -112,8 +123,30 @@ final class ReadinessTracker {
         return groupMask;
     }
 
+    /**
+     * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A delegated record must wait
+     * for the catch-up, which may show that its key is retired. Before a gap for a new table starts, the old table shows that.
+     */
+    boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
+        KeyRegion key = KeyRegion.of(routingKey);
+        boolean isDelegated = record.getHeader().delegation() != null;
+        boolean isAdmitted = !isDelegated || isDiskUsable();
+        for (Gap gap : state.gaps) {
+            if (gap.region().intersects(key)) {
+                catchUp.recordPublish(routingKey);
+                if (isDelegated
+                        && gap.startMillis() <= getMinGapStartMillis()
+                        && !catchUp.isKeyRecovered(gap, routingKey, record)) {
+                    isAdmitted = false;
+                    catchUp.expediteSessions(gap);
+                }
+            }
+        }
+        return isAdmitted;
+    }
+
     Coverage getCoverage() {
-        return isDiskUsable() ? coverage : new Coverage(List.of(), List.of(), coverage.exclusions());
+        return isDiskUsable() ? coverage : new Coverage(List.of(), List.of(), List.of(), coverage.exclusions());
     }
 
     /** Returns why some keys of the current range are refused, as a sentence for the operator. */
@@ -121,7 +154,7 @@ final class ReadinessTracker {
     String findProblem() {
         ReplicaRange range = placement.getRange(membership.getTable());
         if (!range.isEmpty() && !isDiskUsable()) {
-            return "This floodfill is catching up: too few other floodfills have confirmed that its disk is current.";
+            return "This floodfill is catching up: it has not heard from enough other floodfills since its start.";
         }
         List<Gap> gaps = state.gaps.stream()
                 .filter(gap -> gap.sources().isEmpty()
@@ -145,13 +178,18 @@ final class ReadinessTracker {
                 .dropWhile(writeTable -> !writeTable.equals(membership.getTable()))
                 .toList();
         if (membership.isReadable() && !tables.equals(plannedTables)) {
+            boolean isStart = plannedTables.isEmpty();
             acquireRanges(tables);
+            if (isStart && !state.isFirstStart() && !diskVerifier.isRolledBack()) {
+                keptRanges = state.formerRanges;
+                openDiskGaps(true);
+            }
             evaluateProgress();
         }
     }
 
     private boolean isDiskUsable() {
-        return diskVerifier.isDecided() && lossHandled == diskVerifier.isRolledBack();
+        return !plannedTables.isEmpty() && !firstStartUnverified && lossHandled == diskVerifier.isRolledBack();
     }
 
     /** Opens gaps for what the floodfill gains in {@code tables}, which are the current and the scheduled ones. */
@@ -162,7 +200,7 @@ final class ReadinessTracker {
         table = tables.get(0);
         plannedTables = tables;
         List<ReplicaRange> ranges = tables.stream().map(placement::getRange).toList();
-        // For a disk without a state, verification decides whether the current range lacks anything.
+        // A disk without a state is a founder's, or gets gaps over the whole range.
         List<ReplicaRange> previousRanges = state.ranges.isEmpty() ? ranges.subList(0, 1) : state.ranges;
         int groupSize = Math.min(table.size(), ReplicaGroups.GROUP_SIZE);
         boolean groupsShrank = groupSize < state.groupSize;
@@ -205,10 +243,20 @@ final class ReadinessTracker {
     }
 
     private void handleStateChange() {
+        assert state.gaps.stream().noneMatch(Gap::isRestart) || !(lossHandled || state.isFirstStart());
         catchUp.invalidateEvaluation();
         state.recordChange();
         updatePeers();
         updateCoverage();
+    }
+
+    /** Nothing else announces that a peer which this floodfill has failed to reach is running now. */
+    private void handlePeerNews(long peerPosition) {
+        if (!state.gaps.isEmpty()) {
+            antiEntropy.expediteRetry(peerPosition, processStartMillis);
+            catchUp.invalidateEvaluation();
+        }
+        handleProgress();
     }
 
     private void handleProgress() {
@@ -234,14 +282,19 @@ final class ReadinessTracker {
         }
         if (diskVerifier.isRolledBack() && !lossHandled) {
             handleLoss();
-        } else if (!diskVerifier.isDecided() && diskVerifier.tryVerify(antiEntropy)) {
-            handleStateChange();
+        } else if (firstStartUnverified) {
+            verifyFirstStart();
         }
         if (unresolvedPositions.stream().anyMatch(position -> placement.findFormerReplica(position) != null)) {
             updatePeers();
         }
         if (catchUp.isEvaluationDue()) {
             List<Gap> openGaps = catchUp.findOpenGaps(state.gaps);
+            // A gap closes only after sessions with most of its replicas, which have shown their tokens by then.
+            if (isDiskUsable()
+                    && (openGaps.size() < state.gaps.size() || openGaps.stream().noneMatch(Gap::isRestart))) {
+                state.startWriting();
+            }
             if (openGaps.equals(state.gaps)) {
                 updateCoverage();
             } else {
@@ -250,19 +303,36 @@ final class ReadinessTracker {
             }
         }
         catchUp.requestSessions();
-        if (!diskVerifier.isDecided() || !state.gaps.isEmpty() || !retiredRanges.isEmpty()) {
+        if (firstStartUnverified || !state.gaps.isEmpty() || !retiredRanges.isEmpty()) {
             scheduleEvaluation(EVALUATION_INTERVAL_MILLIS);
+        }
+    }
+
+    private void verifyFirstStart() {
+        Set<Long> peerPositions = antiEntropy.getPeerPositions();
+        if (CatchUpRules.isFirstStartVerified(peerPositions.size(), countPeers(diskVerifier::hasHeard))) {
+            firstStartUnverified = false;
+            catchUp.invalidateEvaluation();
+        } else {
+            peerPositions.stream()
+                    .filter(position -> !diskVerifier.hasHeard(position))
+                    .forEach(position -> antiEntropy.requestSession(position, processStartMillis));
         }
     }
 
     private void handleLoss() {
         lossHandled = true;
-        retiredRanges.clear();
+        firstStartUnverified = false;
         state.formerRanges = List.of();
-        addGaps(createPlanner().createLossGaps(mergeRanges(state.ranges)));
-        if (!diskVerifier.isDecided()) {
-            diskVerifier.recordDecision();
-        }
+        keptRanges = List.of();
+        openDiskGaps(false);
+        state.startWriting();
+    }
+
+    private void openDiskGaps(boolean isRestart) {
+        retiredRanges.clear();
+        state.gaps = state.gaps.stream().filter(gap -> !gap.isRestart()).toList();
+        addGaps(createPlanner().createDiskGaps(mergeRanges(state.ranges), isRestart));
         // These sessions prove nothing yet, but move the bulk of the records.
         antiEntropy.getPeerPositions().forEach(position -> antiEntropy.requestSession(position, processStartMillis));
     }
@@ -272,24 +342,26 @@ final class ReadinessTracker {
         coverage = new Coverage(
                 Stream.concat(state.ranges.stream(), retiredRanges.stream().map(RetiredRange::range))
                         .toList(),
-                state.formerRanges,
+                state.formerRanges.stream()
+                        .filter(range -> !keptRanges.contains(range))
+                        .toList(),
+                keptRanges,
                 state.gaps.stream()
                         .map(gap -> new Coverage.Exclusion(
                                 gap.region(),
                                 gap.groupMask(),
                                 gap.maxGroupSize(),
+                                gap.isRestart(),
                                 evaluator.findUnheardPositions(gap, gap.region()).stream()
-                                        .filter(position -> !gap.isCurrentMember(position))
+                                        .filter(position -> !gap.isRestart() && !gap.isCurrentMember(position))
                                         .toList()))
                         .toList());
     }
 
     private void updatePeers() {
         ReplicaRange range = mergeRanges(state.ranges);
-        // Successors count this floodfill in a range that it has left only once its disk is verified and its gaps are
-        // closed.
-        if ((range.isEmpty() && !diskVerifier.isDecided())
-                || state.gaps.stream().anyMatch(gap -> !isInRanges(gap))) {
+        // Successors count this floodfill in a range that it has left only once its gaps there are closed.
+        if (state.gaps.stream().anyMatch(gap -> !isInRanges(gap))) {
             range = range.merge(mergeRanges(state.formerRanges)).merge(antiEntropy.getRange());
         }
         Map<Long, Contact> contacts = new LinkedHashMap<>();
@@ -314,12 +386,21 @@ final class ReadinessTracker {
     }
 
     private GapPlanner createPlanner() {
-        return new GapPlanner(
-                placement, table, Math.max(getNowMillis(), processStartMillis + StoreQuery.ATTEMPT_MILLIS));
+        return new GapPlanner(placement, table, getMinGapStartMillis());
+    }
+
+    private long getMinGapStartMillis() {
+        return Math.max(getNowMillis(), processStartMillis + StoreQuery.ATTEMPT_MILLIS);
     }
 
     private GapEvaluator createEvaluator() {
-        return new GapEvaluator(antiEntropy, placement.getPosition(), getCoverage());
+        boolean isNetworkRestart = CatchUpRules.isNetworkRestart(
+                antiEntropy.getPeerPositions().size(), countPeers(diskVerifier::hasRestartedTogether));
+        return new GapEvaluator(antiEntropy, placement.getPosition(), getCoverage(), isNetworkRestart);
+    }
+
+    private int countPeers(Predicate<Long> filter) {
+        return (int) antiEntropy.getPeerPositions().stream().filter(filter).count();
     }
 
     private static ReplicaRange mergeRanges(List<ReplicaRange> ranges) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReconcileQuery(
         long requesterPosition,
-        WriteToken.Pair tokens,
+        WriteToken.Exchange tokens,
         Window window,
         long logId,
         long cursor,
@@ -66,7 +66,7 @@ record ReconcileQuery(
         ByteReader reader = RequestType.createReader(payload);
         ReconcileQuery query = new ReconcileQuery(
                 reader.readLong(),
-                WriteToken.Pair.read(reader),
+                WriteToken.Exchange.read(reader),
                 new Window(
                         ReplicaRange.read(reader),
                         ReplicaRange.read(reader),

@@ -10,7 +10,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param attached whether there is an attachment, so that a lost one is not taken for an empty one
  */
 record ReconcileReply(
-        WriteToken.Pair tokens,
+        WriteToken.Exchange tokens,
         long logId,
         long cursor,
         ReconcileQuery.Comparison comparison,
@@ -19,7 +19,7 @@ record ReconcileReply(
     static ReconcileReply decode(byte[] payload) {
         ByteReader reader = new ByteReader(payload);
         ReconcileReply reply = new ReconcileReply(
-                WriteToken.Pair.read(reader),
+                WriteToken.Exchange.read(reader),
                 reader.readLong(),
                 reader.readLong(),
                 ReconcileQuery.Comparison.read(reader),

@@ -35,11 +35,13 @@ final class ReplicaState {
     int groupSize;
 
     private final Environment environment;
+    private final boolean firstStart;
     private long writeCounter;
     private long minWriteCounter;
     private long firstWriteCounter = Long.MAX_VALUE;
     private boolean damaged;
     private boolean changed;
+    private boolean writing;
     private boolean writeBlocked = true;
 
     ReplicaState(Environment environment, RecordStore store, boolean isFoundersFirstStart) {
@@ -49,6 +51,8 @@ final class ReplicaState {
         damaged = store.hasDamagedRows()
                 || CatchUpRules.isDiskErased(
                         !rows.isEmpty() || !store.getRecords().isEmpty(), isFoundersFirstStart);
+        firstStart =
+                isFoundersFirstStart && rows.isEmpty() && store.getRecords().isEmpty();
         rows.forEach(this::loadRow);
         if (rows.isEmpty()) {
             // Stores the verdict, because the next start is no first one, and may find records that were flooded since.
@@ -68,6 +72,11 @@ final class ReplicaState {
         return damaged;
     }
 
+    /** Returns whether this is a founder's first start, before which nothing was acknowledged. */
+    boolean isFirstStart() {
+        return firstStart;
+    }
+
     /** Returns the durable counter, which grows after every write. It is 0 on an empty disk and on one of release 0.1.0. */
     long getWriteCounter() {
         return writeCounter;
@@ -83,10 +92,13 @@ final class ReplicaState {
         minWriteCounter = Math.max(minWriteCounter, lostCounter + 1);
     }
 
-    /** Allows writes. Until the disk is verified there are none, or a restart would hide a rollback behind a new counter. */
+    /** Allows writes. Until peers have been heard there are none, or a restart would hide a rollback behind a new counter. */
     void startWriting() {
-        writeBlocked = false;
-        recordChange();
+        if (!writing) {
+            writing = true;
+            writeBlocked = false;
+            recordChange();
+        }
     }
 
     void recordChange() {
@@ -114,13 +126,14 @@ final class ReplicaState {
 
     private byte[] encodeRow(long counter) {
         long nowMillis = environment.clock().getMonotonicMillis();
+        List<Gap> storedGaps = gaps.stream().filter(gap -> !gap.isRestart()).toList();
         List<Contact> contacts =
-                gaps.stream().flatMap(Gap::getMembers).distinct().toList();
+                storedGaps.stream().flatMap(Gap::getMembers).distinct().toList();
         ByteWriter writer = new ByteWriter().writeLong(counter).writeU8(groupSize);
         return writer.writeList(ranges, range -> range.write(writer))
                 .writeList(formerRanges, range -> range.write(writer))
                 .writeList(contacts, contact -> contact.write(writer))
-                .writeList(gaps, gap -> gap.write(writer, contacts, nowMillis))
+                .writeList(storedGaps, gap -> gap.write(writer, contacts, nowMillis))
                 .toByteArray();
     }
 

@@ -42,6 +42,7 @@ final class StoreHandler implements RequestHandler {
     private final RecordAdmission admission;
     private final Placement placement;
     private final RecordStore store;
+    private final ReadinessTracker readinessTracker;
     private final Flooder flooder;
     private final StoreWaiters waiters;
     private final StorePricing pricing;
@@ -55,12 +56,14 @@ final class StoreHandler implements RequestHandler {
             RecordAdmission admission,
             Placement placement,
             RecordStore store,
+            ReadinessTracker readinessTracker,
             Flooder flooder) {
         this.environment = environment;
         this.loadControl = loadControl;
         this.admission = admission;
         this.placement = placement;
         this.store = store;
+        this.readinessTracker = readinessTracker;
         this.flooder = flooder;
         waiters = new StoreWaiters(environment.scheduler());
         pricing = new StorePricing(environment.clock(), store);
@@ -226,11 +229,13 @@ final class StoreHandler implements RequestHandler {
                     ? store.findTiedRecord(query.routingKey(), query.stamp().version())
                     : null;
         }
-        if (conflictingRecord == null) {
-            waiter.request.reply(new DirectoryReply.Stored().encode(), null);
-        } else {
+        if (conflictingRecord != null) {
             waiter.request.reply(
                     new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflictingRecord.getBytes());
+        } else if (!waiter.fromPublisher || readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
+            waiter.request.reply(new DirectoryReply.Stored().encode(), null);
+        } else {
+            waiter.request.refuse(new DirectoryReply.NotReady().encode());
         }
         return true;
     }

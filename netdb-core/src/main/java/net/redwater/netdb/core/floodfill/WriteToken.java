@@ -15,15 +15,16 @@ record WriteToken(long counter, long mac) {
         writer.writeLong(counter).writeLong(mac);
     }
 
-    /** What each reconciliation message carries: the sender's token, and the latest that it remembers of the receiver. */
-    record Pair(WriteToken sender, WriteToken receiver) {
-        static Pair read(ByteReader reader) {
-            return new Pair(WriteToken.read(reader), WriteToken.read(reader));
+    /** What each reconciliation message carries: the sender's token, the latest that it remembers of the receiver, and the time since the sender's restart, or {@link Long#MAX_VALUE} after a founder's first start. */
+    record Exchange(WriteToken sender, WriteToken receiver, long restartAgeMillis) {
+        static Exchange read(ByteReader reader) {
+            return new Exchange(WriteToken.read(reader), WriteToken.read(reader), reader.readLong());
         }
 
         void write(ByteWriter writer) {
             sender.write(writer);
             receiver.write(writer);
+            writer.writeLong(restartAgeMillis);
         }
     }
 }

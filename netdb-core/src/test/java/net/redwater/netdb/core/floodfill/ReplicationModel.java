@@ -9,21 +9,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exhaustive search of R7 and R8 for one key and one version, which decides by {@link QuorumPolicy} and {@link
- * CatchUpRules}. The publisher and the replicas learn of each table at any time, any replica may lose its disk or restart, and
+ * CatchUpRules}. The publisher and the replicas learn of each table at any time, any replica may lose its disk or restart with the disk of any earlier moment, and
  * every save, read and catch-up may reach any subset of the replicas. That covers crashes, pauses, partitions and loss.
+ *
+ * <p>A replica may also hold an older version that looks newer: of a retired delegation, or by a clock that is behind.
  *
  * <p>Waits are modeled as the conditions that they establish, and a catch-up reads its subset in one step.
  */
@@ -41,7 +46,14 @@ final class ReplicationModel {
         NEW_MEMBER_KEEPS_ITS_DISK_WHILE_IT_AWAITS_PUBLISHERS,
         EMPTY_DISK_IS_DETECTED,
         EMPTY_DISK_COUNTS_ONLY_AT_THE_FIRST_START,
-        OLD_DISK_IS_DETECTED,
+        RESTART_OPENS_A_GAP,
+        RESTARTED_PEER_IS_NOT_READY,
+        KEPT_DISKS_AWAIT_TWO_THIRDS,
+        KEPT_DISKS_AWAIT_SENIORS_UNLESS_THE_NETWORK_RESTARTED,
+        COPIED_MEMBER_AWAITS_NO_OTHER,
+        FORMER_RANGE_IS_ONLY_KEPT_AFTER_A_RESTART,
+        RECOVERY_COMPARES_VERSIONS,
+        RECOVERY_NEEDS_A_PUBLISHER,
         CATCH_UP_AWAITS_LOST_ACKNOWLEDGMENTS,
         GAP_SURVIVES_A_RESTART,
         ONLY_READY_PEERS_COUNT,
@@ -73,15 +85,35 @@ final class ReplicationModel {
 
     private static final Endpoint ENDPOINT = new Endpoint(0, 1, 1);
 
-    /** The gap of a lost disk has {@code firstSource == tableIndex}. */
-    private record ModelGap(int groupMask, int firstSource, int tableIndex) {}
+    private static final long GAP_TIME_MILLIS = 1_000_000_000;
+    private static final long[] CLOCK_STEPS_MILLIS = {0, -3_600_000, 3_600_000};
 
-    /** {@code firstTable} is the oldest table whose range the disk remembers. */
-    private record Replica(boolean holds, int firstTable, int tableIndex, List<ModelGap> gaps) {}
+    /** Published before the saved version. */
+    private static final RecordHeader EARLIER_HEADER = createHeader(GAP_TIME_MILLIS - 60_000, null);
+
+    /** Published after every gap, under a delegation that is older than the saved version's. */
+    private static final RecordHeader RETIRED_HEADER = createHeader(
+            GAP_TIME_MILLIS + 60_000,
+            new Delegation(new byte[0], new byte[0], GAP_TIME_MILLIS / 1000 - 60, GAP_TIME_MILLIS, new byte[0]));
+
+    /** The gap of a restart or a lost disk has {@code firstSource == tableIndex}. */
+    private record ModelGap(int groupMask, int firstSource, int tableIndex, boolean isRestart) {}
+
+    /**
+     * @param firstTable the oldest table whose range the disk remembers
+     * @param startTable the table with which the process started
+     */
+    private record Replica(boolean holds, int firstTable, int startTable, int tableIndex, List<ModelGap> gaps) {
+        Replica withProgress(boolean newHolds, int newTableIndex, List<ModelGap> newGaps) {
+            return new Replica(newHolds, firstTable, startTable, newTableIndex, newGaps);
+        }
+    }
 
     /**
      * @param oldestTable the oldest table that readers use, and that the publisher counts a save in
      * @param earlyAckMask a replica whose acknowledgment the publisher still counts
+     * @param lossCount the restarts, with any disk
+     * @param rolledBack whether a holder has restarted with an old disk that no peer could prove
      */
     private record State(
             List<Replica> replicas,
@@ -90,19 +122,25 @@ final class ReplicationModel {
             int newestTable,
             int earlyAckMask,
             boolean saved,
-            int lossCount) {
+            int lossCount,
+            boolean rolledBack) {
         State withReplica(int index, Replica replica) {
             List<Replica> changed = new ArrayList<>(replicas);
             changed.set(index, replica);
-            return new State(changed, oldestTable, publisherTable, newestTable, earlyAckMask, saved, lossCount);
+            return new State(
+                    changed, oldestTable, publisherTable, newestTable, earlyAckMask, saved, lossCount, rolledBack);
         }
 
         State withTables(int oldest, int publisher, int newest) {
-            return new State(replicas, oldest, publisher, newest, earlyAckMask, saved, lossCount);
+            return new State(replicas, oldest, publisher, newest, earlyAckMask, saved, lossCount, rolledBack);
         }
 
         State withProgress(int ackMask, boolean isSaved, int losses) {
-            return new State(replicas, oldestTable, publisherTable, newestTable, ackMask, isSaved, losses);
+            return new State(replicas, oldestTable, publisherTable, newestTable, ackMask, isSaved, losses, rolledBack);
+        }
+
+        State withRollback() {
+            return new State(replicas, oldestTable, publisherTable, newestTable, earlyAckMask, saved, lossCount, true);
         }
     }
 
@@ -112,6 +150,7 @@ final class ReplicationModel {
     private final int maxLossCount;
     private final Set<Rule> rules;
     private final int replicaCount;
+    private final boolean recoversWithAnOlderVersion;
     private final int[][] groupMasks;
     private final boolean[][] saveMasks;
     private final boolean[][] readMasks;
@@ -122,6 +161,7 @@ final class ReplicationModel {
         this.tables = tables;
         this.maxLossCount = maxLossCount;
         this.rules = rules;
+        recoversWithAnOlderVersion = canOlderVersionRecoverKey();
         replicaCount = tables.stream()
                 .mapToInt(table -> Integer.SIZE - Integer.numberOfLeadingZeros(table.listedMask))
                 .max()
@@ -140,12 +180,15 @@ final class ReplicationModel {
     }
 
     Result search() {
-        State initial =
-                new State(Collections.nCopies(replicaCount, new Replica(false, 0, 0, List.of())), 0, 0, 0, 0, false, 0);
+        State initial = new State(
+                Collections.nCopies(replicaCount, new Replica(false, 0, 0, 0, List.of())), 0, 0, 0, 0, false, 0, false);
         addState(initial, "start", 0, initial);
         boolean canFinish = false;
         while (!queue.isEmpty()) {
             State state = queue.remove();
+            if (isRollbackExcused(state)) {
+                continue;
+            }
             if (hasStaleRead(state)) {
                 return new Result(describePath(state), steps.size(), canFinish);
             }
@@ -163,13 +206,41 @@ final class ReplicationModel {
         return new Result(List.of(), steps.size(), canFinish);
     }
 
+    /**
+     * After a rollback, the holders and the members that take a former replica's place may be fewer than a third of each group.
+     * If those are down, the rest cannot tell this state from a restart with kept disks, in which promise 1 demands an answer.
+     */
+    private boolean isRollbackExcused(State state) {
+        return state.saved
+                && state.rolledBack
+                && IntStream.rangeClosed(0, state.newestTable).anyMatch(table -> {
+                    boolean hasFormerHolder =
+                            selectReplicas(index -> state.replicas.get(index).holds && groupMasks[table][index] == 0)
+                                    != 0;
+                    Predicate<Contact> isSource = toPredicate(selectReplicas(index -> {
+                        Replica replica = state.replicas.get(index);
+                        return replica.holds || (hasFormerHolder && isTakingOver(replica, table));
+                    }));
+                    Predicate<List<Contact>> isBelowOneThird =
+                            group -> 3 * group.stream().filter(isSource).count() < group.size();
+                    return isBelowOneThird.test(getGroups(table).closest())
+                            && (isBelowOneThird.test(getGroups(table).senior())
+                                    || 3 * state.lossCount > 2 * getListedCount(state));
+                });
+    }
+
+    private static boolean isTakingOver(Replica replica, int table) {
+        return replica.tableIndex < table
+                || replica.gaps.stream().anyMatch(gap -> gap.firstSource < gap.tableIndex && gap.tableIndex <= table);
+    }
+
     private boolean hasStaleRead(State state) {
         // Once every copy is lost, no router can know of the save.
         return state.saved
                 && state.replicas.stream().anyMatch(Replica::holds)
                 && IntStream.rangeClosed(state.oldestTable, state.newestTable).anyMatch(table -> {
                     int answerMask = selectReplicas(
-                            index -> !state.replicas.get(index).holds && isCounted(state, index, table, false));
+                            index -> !state.replicas.get(index).holds && isCounted(state, index, table, false, false));
                     return readMasks[table][answerMask];
                 });
     }
@@ -244,8 +315,7 @@ final class ReplicationModel {
         for (int index = 0; index < replicaCount; index++) {
             Replica replica = state.replicas.get(index);
             if (hasBit(mask, index)) {
-                changed = changed.withReplica(
-                        index, new Replica(true, replica.firstTable, replica.tableIndex, replica.gaps));
+                changed = changed.withReplica(index, replica.withProgress(true, replica.tableIndex, replica.gaps));
             }
         }
         return changed;
@@ -256,21 +326,15 @@ final class ReplicationModel {
         if (replica.tableIndex < state.newestTable) {
             addState(state, "next table at replica", index, learnTable(state, index));
         }
-        if (!rules.contains(Rule.GAP_SURVIVES_A_RESTART)) {
+        if (state.lossCount < maxLossCount && mayLoseDisk(state, index)) {
+            addRestartSteps(state.withProgress(state.earlyAckMask, state.saved, state.lossCount + 1), state, index);
+        }
+        if (!replica.gaps.isEmpty() && state.saved && recoversWithAnOlderVersion) {
             addState(
                     state,
-                    "restart replica",
+                    "older version recovers the key at replica",
                     index,
-                    state.withReplica(
-                            index, new Replica(replica.holds, replica.firstTable, replica.tableIndex, List.of())));
-        }
-        if (state.lossCount < maxLossCount && mayLoseDisk(state, index)) {
-            State damaged = state.withProgress(state.earlyAckMask, state.saved, state.lossCount + 1);
-            Replica detected = createEmptyReplica(state, index, true);
-            Replica empty = createEmptyReplica(state, index, rules.contains(Rule.EMPTY_DISK_IS_DETECTED));
-            Replica old = rules.contains(Rule.OLD_DISK_IS_DETECTED) ? detected : new Replica(false, 0, 0, List.of());
-            addState(state, "empty disk at replica", index, damaged.withReplica(index, empty));
-            addState(state, "old disk at replica", index, damaged.withReplica(index, old));
+                    state.withReplica(index, replica.withProgress(replica.holds, replica.tableIndex, List.of())));
         }
         int holderMask = selectReplicas(peer -> state.replicas.get(peer).holds);
         for (ModelGap gap : replica.gaps) {
@@ -284,10 +348,77 @@ final class ReplicationModel {
                             state,
                             "catch up at replica",
                             index,
-                            state.withReplica(index, new Replica(holds, replica.firstTable, replica.tableIndex, gaps)));
+                            state.withReplica(index, replica.withProgress(holds, replica.tableIndex, gaps)));
                 }
             }
         }
+    }
+
+    private void addRestartSteps(State counted, State source, int index) {
+        Replica replica = source.replicas.get(index);
+        Replica empty = createEmptyReplica(source, index, rules.contains(Rule.EMPTY_DISK_IS_DETECTED));
+        // A rollback that a peer proves has the same effect.
+        addState(source, "empty disk at replica", index, counted.withReplica(index, empty));
+        List<ModelGap> storedGaps = replica.gaps.stream()
+                .filter(gap -> !gap.isRestart && rules.contains(Rule.GAP_SURVIVES_A_RESTART))
+                .toList();
+        // Without a gap to forget, a restart with a kept disk only makes the replica count less.
+        if (!replica.gaps.isEmpty()) {
+            addState(
+                    source,
+                    "kept disk at replica",
+                    index,
+                    restartReplica(
+                            counted, index, replica.withProgress(replica.holds, replica.tableIndex, storedGaps)));
+        }
+        if (replica.holds) {
+            // Of all earlier disks, the worst ones lack the version and have no gap.
+            for (int table = replica.firstTable; table <= replica.tableIndex; table++) {
+                addState(
+                        source,
+                        "disk of table " + table + " at replica",
+                        index,
+                        restartReplica(counted.withRollback(), index, replica.withProgress(false, table, List.of())));
+            }
+        }
+    }
+
+    private State restartReplica(State state, int index, Replica disk) {
+        int table = state.newestTable;
+        State changed = state.withReplica(index, disk);
+        while (changed.replicas.get(index).tableIndex < table) {
+            changed = learnTable(changed, index);
+        }
+        List<ModelGap> gaps = new ArrayList<>(changed.replicas.get(index).gaps);
+        if (groupMasks[table][index] != 0 && rules.contains(Rule.RESTART_OPENS_A_GAP)) {
+            gaps.add(new ModelGap(ReplicaGroups.ALL_GROUPS, table, table, true));
+        }
+        int startTable = rules.contains(Rule.FORMER_RANGE_IS_ONLY_KEPT_AFTER_A_RESTART) ? table : disk.firstTable;
+        return changed.withReplica(index, new Replica(disk.holds, disk.firstTable, startTable, table, gaps));
+    }
+
+    /** Returns whether an older version can pass for one that supersedes the save, at any step of the replica's clock. */
+    private boolean canOlderVersionRecoverKey() {
+        return Arrays.stream(CLOCK_STEPS_MILLIS)
+                .map(step -> GAP_TIME_MILLIS + step)
+                .anyMatch(gapTime -> CatchUpRules.supersedesEarlierSaves(
+                                EARLIER_HEADER, !rules.contains(Rule.RECOVERY_NEEDS_A_PUBLISHER), gapTime)
+                        || (rules.contains(Rule.RECOVERY_COMPARES_VERSIONS)
+                                ? CatchUpRules.supersedesEarlierSaves(RETIRED_HEADER, true, gapTime)
+                                : RETIRED_HEADER.publishTimeMillis() > gapTime));
+    }
+
+    private static RecordHeader createHeader(long publishTimeMillis, @Nullable Delegation delegation) {
+        long version = delegation == null ? publishTimeMillis : delegation.getClockVersion(publishTimeMillis);
+        return new RecordHeader(
+                0,
+                RecordType.SERVICE,
+                new byte[0],
+                version,
+                publishTimeMillis,
+                publishTimeMillis + 600_000,
+                new byte[0],
+                delegation);
     }
 
     /** Floodfills that are erased together and hear only each other, so that no peer remembers their write counters. */
@@ -299,8 +430,8 @@ final class ReplicationModel {
         for (int mask = candidateMask; mask > 0; mask = (mask - 1) & candidateMask) {
             int lossCount = state.lossCount + Integer.bitCount(mask);
             if (lossCount <= maxLossCount
-                    && CatchUpRules.isDiskVerified(
-                            true, Integer.bitCount(listedMask) - 1, Integer.bitCount(mask) - 1)) {
+                    && CatchUpRules.isFirstStartVerified(
+                            Integer.bitCount(listedMask) - 1, Integer.bitCount(mask) - 1)) {
                 State changed = state.withProgress(state.earlyAckMask, state.saved, lossCount);
                 for (int index = 0; index < replicaCount; index++) {
                     if (hasBit(mask, index)) {
@@ -319,14 +450,15 @@ final class ReplicationModel {
                 false,
                 table,
                 table,
-                hasGap ? List.of(new ModelGap(ReplicaGroups.ALL_GROUPS, table, table)) : List.of());
+                table,
+                hasGap ? List.of(new ModelGap(ReplicaGroups.ALL_GROUPS, table, table, false)) : List.of());
     }
 
     private boolean mayLoseDisk(State state, int index) {
         return !rules.contains(Rule.NEW_MEMBER_KEEPS_ITS_DISK_WHILE_IT_AWAITS_PUBLISHERS)
                 || IntStream.rangeClosed(1, state.newestTable)
                         .allMatch(table -> (groupMasks[table][index] & ~groupMasks[table - 1][index]) == 0
-                                || hasWaited(state, index, new ModelGap(0, table - 1, table)));
+                                || hasWaited(state, index, new ModelGap(0, table - 1, table, false)));
     }
 
     private State learnTable(State state, int index) {
@@ -341,9 +473,9 @@ final class ReplicationModel {
                 hasShrunk(table) && rules.contains(Rule.SHRINKING_OPENS_A_GAP));
         List<ModelGap> gaps = new ArrayList<>(replica.gaps);
         if (groupMask != 0) {
-            gaps.add(new ModelGap(groupMask, table - 1, table));
+            gaps.add(new ModelGap(groupMask, table - 1, table, false));
         }
-        return state.withReplica(index, new Replica(replica.holds, replica.firstTable, table, gaps));
+        return state.withReplica(index, replica.withProgress(replica.holds, table, gaps));
     }
 
     private boolean hasWaited(State state, int index, ModelGap gap) {
@@ -362,35 +494,106 @@ final class ReplicationModel {
     }
 
     private boolean isGapClosed(State state, int index, ModelGap gap, int reachedMask) {
-        int currentTable = state.replicas.get(index).tableIndex;
-        int memberMask = getSourceMask(state.replicas.get(index), gap);
-        int awaitedMask = memberMask;
-        boolean areGroupsKnown = true;
-        for (int peer = 0; peer < replicaCount; peer++) {
-            Replica replica = state.replicas.get(peer);
-            if (hasBit(memberMask, peer) && rules.contains(Rule.AWAITED_REPLICAS_ARE_INHERITED)) {
-                for (ModelGap peerGap : replica.gaps) {
-                    awaitedMask |= getSourceMask(replica, peerGap);
-                }
-            }
-            areGroupsKnown &= getGroups(currentTable).isAnswerCounted(peer, getRangeMask(state, peer, false));
-        }
-        List<ReplicaGroups> sources = tables.subList(gap.firstSource, currentTable + 1).stream()
-                .map(Table::groups)
-                .toList();
-        BiPredicate<ReplicaGroups, Contact> isPeerCounted = (groups, member) -> {
-            int peer = (int) member.getPosition();
-            int table = gap.firstSource + sources.lastIndexOf(groups);
-            boolean isFormer = table < currentTable || !rules.contains(Rule.FORMER_RANGE_COUNTS_ONLY_IN_FORMER_GROUPS);
-            return hasBit(reachedMask, peer)
-                    && (isCounted(state, peer, table, isFormer)
-                            || (peer != index && !rules.contains(Rule.ONLY_READY_PEERS_COUNT)));
-        };
-        boolean hasHeardAll = (awaitedMask & ~reachedMask) == 0
-                && (areGroupsKnown || !rules.contains(Rule.HEARD_MEMBER_KNOWS_ITS_GROUPS));
+        ModelEvidence evidence = new ModelEvidence(state, index, gap, reachedMask);
         return rules.contains(Rule.MEMBER_OF_BOTH_GROUPS_COUNTS_TWICE)
-                ? CatchUpRules.isGapClosed(sources, isPeerCounted, hasHeardAll)
-                : sources.stream().anyMatch(groups -> isRead(groups, member -> isPeerCounted.test(groups, member)));
+                ? CatchUpRules.isGapClosed(evidence.sources, evidence)
+                : evidence.sources.stream()
+                        .anyMatch(groups -> isRead(groups, member -> evidence.isReady(groups, member)));
+    }
+
+    /** What the replica at {@code index} learns about {@code gap} from the replicas in {@code reachedMask}. */
+    private final class ModelEvidence implements CatchUpRules.Evidence {
+        private final State state;
+        private final int index;
+        private final ModelGap gap;
+        private final int reachedMask;
+        private final int currentTable;
+        private final List<ReplicaGroups> sources;
+
+        ModelEvidence(State state, int index, ModelGap gap, int reachedMask) {
+            this.state = state;
+            this.index = index;
+            this.gap = gap;
+            this.reachedMask = reachedMask;
+            currentTable = state.replicas.get(index).tableIndex;
+            sources = tables.subList(gap.firstSource, currentTable + 1).stream()
+                    .map(Table::groups)
+                    .toList();
+        }
+
+        @Override
+        public boolean isReady(ReplicaGroups groups, Contact member) {
+            boolean isPeer = member.getPosition() != index;
+            return isReachedAndCounted(groups, member, isPeer && !rules.contains(Rule.RESTARTED_PEER_IS_NOT_READY))
+                    || (isPeer
+                            && toPredicate(reachedMask).test(member)
+                            && !rules.contains(Rule.ONLY_READY_PEERS_COUNT));
+        }
+
+        @Override
+        public boolean isKept(ReplicaGroups groups, Contact member) {
+            return isReachedAndCounted(groups, member, true);
+        }
+
+        @Override
+        public boolean isCopied(ReplicaGroups groups, Contact member) {
+            int peer = (int) member.getPosition();
+            int memberMask = selectReplicas(other -> groups.getGroupMask(other) != 0);
+            return !rules.contains(Rule.KEPT_DISKS_AWAIT_TWO_THIRDS)
+                    || (hasBit(reachedMask, peer)
+                            && groups.isAnswerCounted(peer, getRangeMask(state, peer, isFormer(groups), true))
+                            && ((getAwaitedMask(peer) & ~memberMask & ~reachedMask) == 0
+                                    || !rules.contains(Rule.COPIED_MEMBER_AWAITS_NO_OTHER)));
+        }
+
+        @Override
+        public boolean hasCopiedAll() {
+            int memberMask = getSourceMask(state.replicas.get(index), gap);
+            int awaitedMask = memberMask;
+            boolean areGroupsKnown = true;
+            for (int peer = 0; peer < replicaCount; peer++) {
+                if (hasBit(memberMask, peer) && rules.contains(Rule.AWAITED_REPLICAS_ARE_INHERITED)) {
+                    awaitedMask |= getAwaitedMask(peer);
+                }
+                areGroupsKnown &= getGroups(currentTable).isAnswerCounted(peer, getRangeMask(state, peer, false, true));
+            }
+            return (awaitedMask & ~reachedMask) == 0
+                    && (areGroupsKnown || !rules.contains(Rule.HEARD_MEMBER_KNOWS_ITS_GROUPS));
+        }
+
+        @Override
+        public boolean isNetworkRestart() {
+            return CatchUpRules.isNetworkRestart(getListedCount(state) - 1, state.lossCount - 1)
+                    || !rules.contains(Rule.KEPT_DISKS_AWAIT_SENIORS_UNLESS_THE_NETWORK_RESTARTED);
+        }
+
+        private boolean isReachedAndCounted(ReplicaGroups groups, Contact member, boolean trustsKeptDisk) {
+            int peer = (int) member.getPosition();
+            return hasBit(reachedMask, peer)
+                    && isCounted(state, peer, getTable(groups), isFormer(groups), trustsKeptDisk);
+        }
+
+        private boolean isFormer(ReplicaGroups groups) {
+            return getTable(groups) < currentTable || !rules.contains(Rule.FORMER_RANGE_COUNTS_ONLY_IN_FORMER_GROUPS);
+        }
+
+        private int getTable(ReplicaGroups groups) {
+            return gap.firstSource + sources.lastIndexOf(groups);
+        }
+
+        /** Returns the former replicas that {@code peer} names in its coverage. */
+        private int getAwaitedMask(int peer) {
+            Replica replica = state.replicas.get(peer);
+            int awaitedMask = 0;
+            for (ModelGap peerGap : replica.gaps) {
+                awaitedMask |= peerGap.isRestart ? 0 : getSourceMask(replica, peerGap);
+            }
+            return awaitedMask & selectReplicas(other -> groupMasks[replica.tableIndex][other] == 0);
+        }
+    }
+
+    private int getListedCount(State state) {
+        return Integer.bitCount(tables.get(state.newestTable).listedMask);
     }
 
     private int getSourceMask(Replica replica, ModelGap gap) {
@@ -399,21 +602,24 @@ final class ReplicationModel {
     }
 
     /** Returns the groups that a replica has in the tables that readers use, or in all that its disk remembers. */
-    private int getRangeMask(State state, int index, boolean includesFormerRanges) {
+    private int getRangeMask(State state, int index, boolean includesFormerRanges, boolean trustsKeptDisk) {
         Replica replica = state.replicas.get(index);
         int groupMask = groupMasks[replica.tableIndex][index];
         for (int table = replica.firstTable; table < replica.tableIndex; table++) {
-            groupMask |= includesFormerRanges || table >= state.oldestTable ? groupMasks[table][index] : 0;
+            boolean isClaimed = table < replica.startTable
+                    ? includesFormerRanges && trustsKeptDisk
+                    : includesFormerRanges || table >= state.oldestTable;
+            groupMask |= isClaimed ? groupMasks[table][index] : 0;
         }
         return groupMask;
     }
 
-    private boolean isCounted(State state, int index, int table, boolean includesFormerRanges) {
-        int groupMask = getRangeMask(state, index, includesFormerRanges);
+    private boolean isCounted(State state, int index, int table, boolean includesFormerRanges, boolean trustsKeptDisk) {
+        int groupMask = getRangeMask(state, index, includesFormerRanges, trustsKeptDisk);
         for (ModelGap gap : state.replicas.get(index).gaps) {
             boolean isBeforeShrinking =
                     gap.firstSource < gap.tableIndex && hasShrunk(gap.tableIndex) && table < gap.tableIndex;
-            groupMask &= isBeforeShrinking ? -1 : ~gap.groupMask;
+            groupMask &= isBeforeShrinking || (gap.isRestart && trustsKeptDisk) ? -1 : ~gap.groupMask;
         }
         return rules.contains(Rule.ANSWER_STATES_ITS_GROUPS)
                 ? getGroups(table).isAnswerCounted(index, groupMask)

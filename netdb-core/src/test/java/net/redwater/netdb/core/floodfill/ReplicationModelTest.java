@@ -10,14 +10,17 @@ import java.util.Optional;
 import java.util.Set;
 import net.redwater.netdb.core.floodfill.ReplicationModel.Rule;
 import net.redwater.netdb.core.floodfill.ReplicationModel.Table;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationModelTest {
-    /** A save has at least 3 holders, so no answer may be wrong after the loss of 2 disks, or of more while a holder is left. */
+    /** The first argument is the number of restarts, each with a kept, old or empty disk. */
     enum Scenario {
         FIXED_TABLE(2, Table.of("ABCD", "CDEF", "")),
+        NETWORK_RESTARTS(4, Table.of("ABCD", "BCDE", "")),
         MAJORITY_IS_ERASED(4, Table.of("ABCDE", "ABCDE", "")),
         SENIOR_REPLACES_A_REMOVED_MEMBER(2, Table.of("ABCD", "BCDE", ""), Table.of("BCDE", "BCDE", "")),
         TWO_REPLACE_A_MEMBER_OF_BOTH_GROUPS(1, Table.of("ABCD", "ABCD", "EF"), Table.of("BCDE", "BCDF", "")),
@@ -73,15 +76,26 @@ class ReplicationModelTest {
         System.out.println("without " + rule + ": " + counterexample.get());
     }
 
+    @ParameterizedTest(name = "network restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void keptDisksCountWhileFewerThanAThirdAreMissing(boolean isNetworkRestart) {
+        ReplicaGroups groups = Table.of("ABCDEFGH", "GHIJKLMN", "").groups();
+        for (int missingMask = 0; missingMask < 1 << 14; missingMask++) {
+            int mask = missingMask;
+            boolean isExpected =
+                    Integer.bitCount(mask & 0xff) <= 2 && (isNetworkRestart || Integer.bitCount(mask >>> 6) <= 2);
+            assertThat(CatchUpRules.mayCountKeptDisks(
+                            groups, member -> (mask >>> member.getPosition() & 1) == 0, isNetworkRestart))
+                    .isEqualTo(isExpected);
+        }
+    }
+
     @Test
-    void emptyDiskNeedsAMajorityOfItsPeersAndAKeptOneNeedsTwo() {
+    void firstStartNeedsAMajorityOfItsPeers() {
         for (int peerCount = 0; peerCount <= 64; peerCount++) {
             for (int heardCount = 0; heardCount <= peerCount; heardCount++) {
-                boolean isMajority = heardCount + 1 > peerCount - heardCount;
-                assertThat(CatchUpRules.isDiskVerified(true, peerCount, heardCount))
-                        .isEqualTo(isMajority);
-                assertThat(CatchUpRules.isDiskVerified(false, peerCount, heardCount))
-                        .isEqualTo(isMajority || heardCount >= 2);
+                assertThat(CatchUpRules.isFirstStartVerified(peerCount, heardCount))
+                        .isEqualTo(heardCount + 1 > peerCount - heardCount);
             }
         }
     }
