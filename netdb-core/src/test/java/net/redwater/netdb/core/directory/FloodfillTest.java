@@ -199,15 +199,18 @@ class FloodfillTest {
     }
 
     @Test
-    void opensADiskOfTheFirstReleaseWithoutACatchUp() {
-        fixture.floodfills.values().forEach(router -> router.host.crashProcess());
-        fixture.floodfills.values().forEach(router -> router.host.getStorage().eraseTables());
-        putDurableRecord(fixture, floodfill, record);
-        fixture.floodfills.values().forEach(DirectoryFixture.Router::restart);
-        fixture.advanceTime(1000);
+    void opensADiskOfTheFirstReleaseAsAKeptOne() {
+        List<DirectoryFixture.Router> routers = List.copyOf(fixture.floodfills.values());
+        routers.forEach(router -> router.host.crashProcess());
+        routers.forEach(router -> router.host.getStorage().eraseTables());
+        routers.forEach(router -> putDurableRecord(fixture, router, record));
+        // Lost disks would have to wait for the absent replica.
+        routers.stream()
+                .filter(router -> !router.equals(fixture.getClosest().get(1)))
+                .forEach(DirectoryFixture.Router::restart);
+        fixture.advanceTime(5200);
 
         assertAnswer(floodfill, record.getStamp());
-        assertThat(floodfill.host.getCounterValue("floodfill_catch_ups")).isZero();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.List;
+import java.util.function.Predicate;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.plan.ServiceKeys;
@@ -122,8 +123,12 @@ final class AnswerChecker {
     /** A restarted replica copies from all but fewer than a third of each group, so it cannot miss a third of one (R7). */
     private boolean hasHolderInEveryCatchUp(Operation save, ReplicaSet replicas, long restartMicros) {
         Period catchUp = new Period(restartMicros, restartMicros + FaultInterval.RECOVERY_MICROS);
-        return !replicas.holdsInBothGroups(
-                group -> group.isBelowOneThird(replica -> isHolder(replica, save, replicas, catchUp), restartMicros));
+        Predicate<Neighborhood> hasHolder =
+                group -> !group.isBelowOneThird(replica -> isHolder(replica, save, replicas, catchUp), restartMicros);
+        // After a restart of the network, promise 1 forbids waiting for seniors.
+        return hasHolder.test(replicas.closest())
+                || (hasHolder.test(replicas.seniors())
+                        && !truth.isNetworkRestart(restartMicros, FaultInterval.RECOVERY_MICROS));
     }
 
     /** Returns whether a third of the floodfills ran without a fault from the crash until 5 s after the restart. */

@@ -95,7 +95,7 @@ final class AvailabilityChecker {
         long recoveryMicros = replicas.findLastRecovery(startMicros);
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(
                         replica -> replica.isFaulty(startMicros, endMicros)
-                                || replicas.isCatchUpBlocked(replica, recoveryMicros, startMicros),
+                                || replicas.isCatchUpBlocked(truth, replica, recoveryMicros, startMicros),
                         startMicros,
                         endMicros)
                 && group.isBelowOneThird(
@@ -107,6 +107,10 @@ final class AvailabilityChecker {
     private boolean canSave(ReplicaSet replicas, Operation publish) {
         long startMicros = publish.startMicros() - allowanceMicros;
         long endMicros = publish.endMicros() + allowanceMicros;
+        // A replica that has not caught up cannot tell whether a delegation is retired (R7).
+        if (ServiceKeys.isDelegatedVersion(publish.version()) && !canAnswer(replicas, publish)) {
+            return false;
+        }
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(
                 replica -> replica.isFaulty(startMicros, endMicros) || replica.mayBeRemovedAt(startMicros),
                 startMicros - TABLE_HORIZON_MICROS,

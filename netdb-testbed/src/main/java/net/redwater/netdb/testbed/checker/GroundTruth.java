@@ -64,6 +64,18 @@ final class GroundTruth {
         return estimator.findMajorityOutageTime(startMicros, endMicros) != FaultInterval.NEVER;
     }
 
+    /** Returns whether over two thirds of the floodfills restarted within {@code windowMicros} of {@code restartMicros}. */
+    boolean isNetworkRestart(long restartMicros, long windowMicros) {
+        List<RouterTimeline> table = getRouters().stream()
+                .filter(router -> router.isListedAt(restartMicros))
+                .toList();
+        long restartedCount = table.stream()
+                .filter(floodfill -> floodfill.hasFault(fault ->
+                        fault.kind().isCrash() && Math.abs(fault.untilMicros() - restartMicros) <= windowMicros))
+                .count();
+        return 3 * restartedCount > 2L * table.size();
+    }
+
     RemovalEstimator getRemovalEstimator() {
         return estimator;
     }

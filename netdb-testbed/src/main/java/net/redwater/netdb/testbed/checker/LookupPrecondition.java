@@ -80,7 +80,7 @@ final class LookupPrecondition {
                 - FaultInterval.RECOVERY_MICROS;
         Predicate<RouterTimeline> unavailable = replica -> isFaultyForReader(replica)
                 || (REFUSALS.contains(lookup.outcome())
-                        && replicas.isCatchUpBlocked(replica, ambiguousSinceMicros, startMicros));
+                        && replicas.isCatchUpBlocked(truth, replica, ambiguousSinceMicros, startMicros));
         long removedSinceMicros = REFUSALS.contains(lookup.outcome())
                         && neighborhood.mayHaveRemoval(ambiguousSinceMicros, save.startMicros())
                 ? ambiguousSinceMicros

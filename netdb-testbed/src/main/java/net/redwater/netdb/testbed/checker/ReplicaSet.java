@@ -20,14 +20,28 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
     }
 
     /**
-     * Returns whether {@code replica} has lost its disk since {@code sinceMicros} and since the last recovery before the
+     * Returns whether {@code replica} has restarted since {@code sinceMicros} and since the last recovery before the
      * lookup, at a time when a third of a group was faulty, so that it may have had no source for its catch-up (R7).
      */
-    boolean isCatchUpBlocked(RouterTimeline replica, long sinceMicros, long startMicros) {
-        return replica.hasFault(fault -> fault.kind().replacesDisk()
-                && fault.losesDisk(Math.max(sinceMicros, findLastRecovery(startMicros)), startMicros)
-                && !holdsInBothGroups(group -> group.hasTolerableFaults(
-                        fault.untilMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS)));
+    boolean isCatchUpBlocked(GroundTruth truth, RouterTimeline replica, long sinceMicros, long startMicros) {
+        return replica.hasFault(fault -> fault.kind().isCrash()
+                && fault.untilMicros() <= startMicros
+                && fault.untilMicros() >= Math.max(sinceMicros, findLastRecovery(startMicros))
+                && (fault.kind().replacesDisk()
+                        ? !holdsInBothGroups(group -> group.hasTolerableFaults(
+                                fault.untilMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS))
+                        : isKeptDiskBlocked(truth, fault.untilMicros())));
+    }
+
+    /** Replicas that restart with their disks are sources for each other, and a restart of the network needs no senior. */
+    private boolean isKeptDiskBlocked(GroundTruth truth, long restartMicros) {
+        long endMicros = restartMicros + FaultInterval.RECOVERY_MICROS;
+        Predicate<RouterTimeline> isMissing =
+                replica -> replica.hasFault(fault -> fault.overlaps(restartMicros, endMicros)
+                        && (fault.kind() != FaultInterval.Kind.CRASHED || fault.untilMicros() > restartMicros));
+        Predicate<Neighborhood> lacksSources = group -> !group.isBelowOneThird(isMissing, restartMicros, endMicros)
+                || group.hasUnreachablePredecessors(restartMicros, restartMicros, endMicros);
+        return lacksSources.test(closest) || (lacksSources.test(seniors) && !truth.isNetworkRestart(restartMicros, 0));
     }
 
     /** Successors of half of the closest can still catch up while two thirds of the seniors answer, which is a read (R6). */

@@ -1,0 +1,184 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.QuorumPolicy;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Any restart may be a rollback, and a later publish may have an older version. Neither makes an answer wrong (R7). */
+class RollbackTest {
+    private SimulatedNetwork network;
+    private List<SimulatedRouter> floodfills;
+    private SimulatedRouter publisher;
+    private SimulatedRouter reader;
+    private ServiceIdentity service;
+
+    /** The replicas crash before any peer has learned a later write counter than the backup's. */
+    @ParameterizedTest(name = "{0} of the closest")
+    @ValueSource(ints = {6, 7, 8})
+    void freshBackupsGiveNoAnswerUntilTheOtherReplicasResume(int restoredCount) {
+        startNetwork(24, groups -> groups.getMembers().size() >= 13);
+        List<SimulatedRouter> replicas = getReplicas();
+        List<SimulatedRouter> paused = replicas.subList(restoredCount, replicas.size());
+
+        ServiceRecord body = saveAndRollBack(replicas.subList(0, restoredCount), paused, 0);
+
+        assertUnavailableFor(30_000);
+        paused.forEach(router -> router.setPaused(false));
+        assertFound(reader, service, body);
+        network.runUntilHealthy();
+    }
+
+    /** Two missing replicas do not keep restarted ones from counting their disks, so only the write counters help here. */
+    @Test
+    void provenRollbackAwaitsTheLastTwoHolders() {
+        startNetwork(40, groups -> true);
+        List<SimulatedRouter> replicas = getReplicas();
+        List<SimulatedRouter> paused = replicas.subList(0, 2);
+
+        ServiceRecord body = saveAndRollBack(replicas.subList(2, replicas.size()), paused, 45_000);
+
+        assertUnavailableFor(30_000);
+        paused.forEach(router -> router.setPaused(false));
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void rollbackOfTheNetworkAwaitsAThirdOfTheClosest() {
+        startNetwork(24, groups -> true);
+        List<SimulatedRouter> paused = getReplicas().subList(0, 3);
+
+        ServiceRecord body = saveAndRollBack(excludeRouters(floodfills, paused), paused, 0);
+
+        assertUnavailableFor(30_000);
+        paused.forEach(router -> router.setPaused(false));
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void restartOfTheNetworkNeedsOnlySixOfTheClosest() {
+        startNetwork(40, groups -> groups.getMembers().size() >= 13);
+        ServiceRecord body = network.createRecord();
+        assertSaved(publisher, service, body);
+        network.advanceTime(10_000);
+        List<SimulatedRouter> absent = getReplicas().subList(6, getReplicas().size());
+
+        floodfills.forEach(SimulatedRouter::crash);
+        excludeRouters(floodfills, absent).forEach(SimulatedRouter::start);
+
+        assertFound(reader, service, body);
+    }
+
+    @ParameterizedTest(name = "empty disks: {0}")
+    @ValueSource(booleans = {false, true})
+    void retiredKeyIsNeitherSavedNorFoundOnReplicasThatLostItsSuccessor(boolean areDisksErased) {
+        // The six closest can make a save, while a third of the seniors are not among them.
+        startNetwork(16, groups -> {
+            Predicate<Contact> isRestarted = groups.closest().subList(0, 6)::contains;
+            return QuorumPolicy.isSave(groups, isRestarted)
+                    && groups.senior().stream().filter(isRestarted).count() <= 5;
+        });
+        ServiceIdentity retiredKey = createDelegatedKey(-600);
+        List<SimulatedRouter> lost = getReplicas().subList(0, 6);
+        List<SimulatedRouter> paused = excludeRouters(getReplicas(), lost);
+        network.advanceTime(1000);
+        List<Integer> backupIds =
+                lost.stream().map(SimulatedRouter::createBackup).toList();
+        ServiceRecord body = network.createRecord();
+        assertSaved(publisher, createDelegatedKey(-300), body);
+
+        paused.forEach(router -> router.setPaused(true));
+        for (int index = 0; index < lost.size(); index++) {
+            if (areDisksErased) {
+                lost.get(index).eraseDisk();
+            } else {
+                lost.get(index).restoreBackup(backupIds.get(index));
+            }
+        }
+        lost.forEach(SimulatedRouter::start);
+        network.advanceTime(network.getDefinition().parameters().maxClockSkewMillis() + 8000);
+        SimulatedRouter formerHost = network.getRouter(floodfills.size() + 2);
+
+        assertThat(formerHost.publish(retiredKey, network.createRecord()))
+                .isInstanceOf(OperationResult.Unavailable.class);
+        assertUnavailableFor(10_000);
+        paused.forEach(router -> router.setPaused(false));
+        network.advanceTime(120_000);
+        assertFound(reader, service, body);
+        assertThat(formerHost.publish(retiredKey, network.createRecord()))
+                .isEqualTo(new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
+    }
+
+    private void startNetwork(int floodfillCount, Predicate<ReplicaGroups> isSuitable) {
+        network = SimulatedNetwork.builder().floodfillCount(floodfillCount).start();
+        floodfills = network.getRouters().subList(0, floodfillCount);
+        publisher = network.getRouter(floodfillCount);
+        reader = network.getRouter(floodfillCount + 1);
+        network.advanceTime(45_000);
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            service = network.createService();
+            if (isSuitable.test(getGroups())) {
+                return;
+            }
+        }
+        throw new IllegalStateException(
+                "none of 1000 services has suitable groups among " + floodfillCount + " floodfills");
+    }
+
+    /** Saves two versions, and {@code delayMillis} later restarts {@code restored} with disks that have only the first. */
+    private ServiceRecord saveAndRollBack(
+            List<SimulatedRouter> restored, List<SimulatedRouter> paused, long delayMillis) {
+        assertSaved(publisher, service, network.createRecord());
+        network.advanceTime(2000);
+        List<Integer> backupIds =
+                restored.stream().map(SimulatedRouter::createBackup).toList();
+        ServiceRecord body = network.createRecord();
+        assertSaved(publisher, service, body);
+        network.advanceTime(delayMillis);
+        paused.forEach(router -> router.setPaused(true));
+        for (int index = 0; index < restored.size(); index++) {
+            restored.get(index).restoreBackup(backupIds.get(index));
+        }
+        restored.forEach(SimulatedRouter::start);
+        return body;
+    }
+
+    private ServiceIdentity createDelegatedKey(long issueOffsetSeconds) {
+        Instant issuedAt = Instant.ofEpochMilli(network.getTimeMillis()).plusSeconds(issueOffsetSeconds);
+        return service.delegate(network.getCrypto(), issuedAt, issuedAt.plusSeconds(86_400));
+    }
+
+    private ReplicaGroups getGroups() {
+        return reader.getNode().getReplicas(service.address().getKey());
+    }
+
+    private List<SimulatedRouter> getReplicas() {
+        return network.resolveContacts(getGroups().getMembers());
+    }
+
+    private void assertUnavailableFor(long durationMillis) {
+        long endMillis = network.getTimeMillis() + durationMillis;
+        while (network.getTimeMillis() < endMillis) {
+            assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+        }
+    }
+
+    private static List<SimulatedRouter> excludeRouters(List<SimulatedRouter> routers, List<SimulatedRouter> excluded) {
+        return routers.stream().filter(router -> !excluded.contains(router)).toList();
+    }
+}
