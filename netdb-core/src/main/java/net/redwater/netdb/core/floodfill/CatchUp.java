@@ -22,6 +22,7 @@ final class CatchUp {
     private static final int MAX_PUBLISHED_KEY_COUNT = 65_536;
 
     private final Clock clock;
+    private final long initialSuspendedMillis;
     private final NetworkParameters parameters;
     private final AntiEntropy antiEntropy;
     private final Supplier<GapEvaluator> evaluatorFactory;
@@ -46,6 +47,7 @@ final class CatchUp {
             AntiEntropy antiEntropy,
             Supplier<GapEvaluator> evaluatorFactory) {
         this.clock = clock;
+        initialSuspendedMillis = getSuspendedMillis();
         this.parameters = parameters;
         this.antiEntropy = antiEntropy;
         this.evaluatorFactory = evaluatorFactory;
@@ -54,6 +56,11 @@ final class CatchUp {
     boolean isEvaluationDue() {
         return clock.getMonotonicMillis() >= nextGapEvaluationMillis
                 || antiEntropy.getReportRevision() != evaluatedReportRevision;
+    }
+
+    long getEvaluationDelayMillis() {
+        long nowMillis = clock.getMonotonicMillis();
+        return Math.max(nextGapEvaluationMillis, nowMillis + 1) - nowMillis;
     }
 
     /** Makes an evaluation due, because the gaps or this floodfill's own coverage have changed. */
@@ -71,7 +78,7 @@ final class CatchUp {
         for (Gap gap : gaps) {
             assert gap.groupMask() != 0 && (!gap.isRestart() || gap.groupMask() == ReplicaGroups.ALL_GROUPS);
             // After the longest retention, every version that the gap may lack has expired.
-            long endMillis = gap.startMillis() + parameters.getMaxRetentionMillis();
+            long endMillis = getExpiryMillis(gap, parameters.getMaxRetentionMillis());
             if (nowMillis < endMillis && !evaluator.isClosed(gap, gap.region(), nowMillis)) {
                 openGaps.add(gap.withAwaitedPositions(evaluator.findInheritedPositions(gap)));
                 evaluator
@@ -104,7 +111,7 @@ final class CatchUp {
         if (record != null) {
             RecordHeader header = record.getHeader();
             long ageMillis = nowMillis - gap.startMillis();
-            if (ageMillis >= parameters.getRetentionMillis(header.type())
+            if (nowMillis >= getExpiryMillis(gap, parameters.getRetentionMillis(header.type()))
                     || CatchUpRules.supersedesEarlierSaves(
                             header,
                             publishMillisByKey.getOrDefault(routingKey, Long.MIN_VALUE) >= gap.startMillis(),
@@ -126,5 +133,14 @@ final class CatchUp {
         gap.getAllPositions().stream()
                 .filter(neededStartTimes::containsKey)
                 .forEach(position -> antiEntropy.expediteRetry(position, gap.startMillis()));
+    }
+
+    /** A shared clock step looks like a suspend, and must not end a gap. So no suspend of this process counts. */
+    private long getExpiryMillis(Gap gap, long retentionMillis) {
+        return gap.startMillis() + retentionMillis + getSuspendedMillis() - initialSuspendedMillis;
+    }
+
+    private long getSuspendedMillis() {
+        return clock.getMonotonicMillis() - clock.getRunningMillis();
     }
 }

@@ -28,7 +28,7 @@ record Coverage(
     /**
      * What peers need to know of a {@link Gap}.
      *
-     * @param awaitedPositions the former replicas that have not been heard, of which a peer with a new disk does not know. A restart awaits none, because their successors do.
+     * @param awaitedPositions the unheard replicas that have left or joined the groups, of which a peer with a new disk does not know. A restart awaits none, because their successors do.
      */
     record Exclusion(
             KeyRegion region, int groupMask, int maxGroupSize, boolean isRestart, List<Long> awaitedPositions) {

@@ -38,7 +38,7 @@ record Gap(
 
     private static final int MAX_SOURCE_COUNT = 4;
 
-    /** {@code contacts} resolves the indexes of the members. The stored time is the gap's age, so downtime adds nothing. */
+    /** {@code contacts} resolves the indexes of the members. The stored time is the gap's age if that is negative, and else 0. */
     static Gap read(ByteReader reader, List<Contact> contacts, long nowMillis) {
         return new Gap(
                 KeyRegion.read(reader),
@@ -53,7 +53,7 @@ record Gap(
     void write(ByteWriter writer, List<Contact> contacts, long nowMillis) {
         assert !isRestart;
         region.write(writer);
-        writer.writeU8(groupMask).writeU8(maxGroupSize).writeLong(nowMillis - startMillis);
+        writer.writeU8(groupMask).writeU8(maxGroupSize).writeLong(Math.min(0, nowMillis - startMillis));
         writer.writeList(sources, groups -> {
             writer.writeList(groups.closest(), member -> writer.writeU16(contacts.indexOf(member)));
             writer.writeList(groups.senior(), member -> writer.writeU16(contacts.indexOf(member)));
@@ -105,6 +105,10 @@ record Gap(
 
     boolean isCurrentMember(long position) {
         return !sources.isEmpty() && getCurrentGroups().getGroupMask(position) != 0;
+    }
+
+    boolean isMemberOfAllSources(long position) {
+        return sources.stream().allMatch(groups -> groups.getGroupMask(position) != 0);
     }
 
     static List<Long> getPositions(ReplicaGroups groups) {

@@ -1,7 +1,9 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -83,16 +85,14 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             Coverage coverage = evaluator.findCoverage(gap, region, member.getPosition());
             return coverage != null
                     && coverage.knowsGroups(member.getPosition(), region, groups, groups.equals(gap.getCurrentGroups()))
-                    && coverage.getAwaitedPositions(region).stream()
-                            .allMatch(position -> groups.getGroupMask(position) != 0 || isHeard(position));
+                    && hasCopiedAwaited(List.of(member.getPosition()), position -> groups.getGroupMask(position) != 0);
         }
 
         /** A current member that does not know its groups yet cannot tell whom it has to wait for. */
         @Override
         public boolean hasCopiedAll() {
             ReplicaGroups groups = gap.getCurrentGroups();
-            return gap.getAllPositions().stream().allMatch(this::isHeard)
-                    && evaluator.findInheritedPositions(gap).stream().allMatch(this::isHeard)
+            return hasCopiedAwaited(gap.getAllPositions(), position -> false)
                     && groups.getMembers().stream().map(Contact::getPosition).allMatch(position -> {
                         Coverage coverage = evaluator.findCoverage(gap, region, position);
                         return coverage != null && coverage.knowsGroups(position, region, groups, true);
@@ -104,8 +104,21 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isNetworkRestart;
         }
 
-        private boolean isHeard(long position) {
-            return evaluator.findCoverage(gap, region, position) != null;
+        /** Returns whether {@code positions} were copied, and in turn all whom they await, except where {@code isExempt}. */
+        private boolean hasCopiedAwaited(List<Long> positions, Predicate<Long> isExempt) {
+            List<Long> requiredPositions = new ArrayList<>(positions);
+            for (int index = 0; index < requiredPositions.size(); index++) {
+                Coverage coverage = evaluator.findCoverage(gap, region, requiredPositions.get(index));
+                if (coverage == null) {
+                    return false;
+                }
+                for (long position : coverage.getAwaitedPositions(region)) {
+                    if (!isExempt.test(position) && !requiredPositions.contains(position)) {
+                        requiredPositions.add(position);
+                    }
+                }
+            }
+            return true;
         }
     }
 }

@@ -304,7 +304,7 @@ final class ReadinessTracker {
         }
         catchUp.requestSessions();
         if (firstStartUnverified || !state.gaps.isEmpty() || !retiredRanges.isEmpty()) {
-            scheduleEvaluation(EVALUATION_INTERVAL_MILLIS);
+            scheduleEvaluation(Math.min(EVALUATION_INTERVAL_MILLIS, catchUp.getEvaluationDelayMillis()));
         }
     }
 
@@ -353,7 +353,7 @@ final class ReadinessTracker {
                                 gap.maxGroupSize(),
                                 gap.isRestart(),
                                 evaluator.findUnheardPositions(gap, gap.region()).stream()
-                                        .filter(position -> !gap.isRestart() && !gap.isCurrentMember(position))
+                                        .filter(position -> !gap.isRestart() && !gap.isMemberOfAllSources(position))
                                         .toList()))
                         .toList());
     }

@@ -58,6 +58,8 @@ final class ReplicationModel {
         GAP_SURVIVES_A_RESTART,
         ONLY_READY_PEERS_COUNT,
         AWAITED_REPLICAS_ARE_INHERITED,
+        AWAITING_IS_TRANSITIVE,
+        RETURNED_MEMBER_IS_STILL_AWAITED,
         HEARD_MEMBER_KNOWS_ITS_GROUPS,
         FORMER_RANGE_COUNTS_ONLY_IN_FORMER_GROUPS
     }
@@ -542,19 +544,17 @@ final class ReplicationModel {
             return !rules.contains(Rule.KEPT_DISKS_AWAIT_TWO_THIRDS)
                     || (hasBit(reachedMask, peer)
                             && groups.isAnswerCounted(peer, getRangeMask(state, peer, isFormer(groups), true))
-                            && ((getAwaitedMask(peer) & ~memberMask & ~reachedMask) == 0
+                            && ((findAwaitedMask(1 << peer, memberMask) & ~reachedMask) == 0
                                     || !rules.contains(Rule.COPIED_MEMBER_AWAITS_NO_OTHER)));
         }
 
         @Override
         public boolean hasCopiedAll() {
             int memberMask = getSourceMask(state.replicas.get(index), gap);
-            int awaitedMask = memberMask;
+            int awaitedMask =
+                    rules.contains(Rule.AWAITED_REPLICAS_ARE_INHERITED) ? findAwaitedMask(memberMask, 0) : memberMask;
             boolean areGroupsKnown = true;
             for (int peer = 0; peer < replicaCount; peer++) {
-                if (hasBit(memberMask, peer) && rules.contains(Rule.AWAITED_REPLICAS_ARE_INHERITED)) {
-                    awaitedMask |= getAwaitedMask(peer);
-                }
                 areGroupsKnown &= getGroups(currentTable).isAnswerCounted(peer, getRangeMask(state, peer, false, true));
             }
             return (awaitedMask & ~reachedMask) == 0
@@ -581,14 +581,29 @@ final class ReplicationModel {
             return gap.firstSource + sources.lastIndexOf(groups);
         }
 
-        /** Returns the former replicas that {@code peer} names in its coverage. */
-        private int getAwaitedMask(int peer) {
-            Replica replica = state.replicas.get(peer);
-            int awaitedMask = 0;
-            for (ModelGap peerGap : replica.gaps) {
-                awaitedMask |= peerGap.isRestart ? 0 : getSourceMask(replica, peerGap);
+        /** Returns {@code peerMask} with those outside {@code exemptMask} whom the peers await, directly or in turn. */
+        private int findAwaitedMask(int peerMask, int exemptMask) {
+            int awaitedMask = peerMask;
+            for (int peer = 0; peer < replicaCount; peer++) {
+                awaitedMask |= hasBit(peerMask, peer) ? getNamedMask(state.replicas.get(peer)) & ~exemptMask : 0;
             }
-            return awaitedMask & selectReplicas(other -> groupMasks[replica.tableIndex][other] == 0);
+            return awaitedMask == peerMask || !rules.contains(Rule.AWAITING_IS_TRANSITIVE)
+                    ? awaitedMask
+                    : findAwaitedMask(awaitedMask, exemptMask);
+        }
+
+        /** Returns the replicas that {@code replica} names in its coverage. */
+        private int getNamedMask(Replica replica) {
+            int namedMask = 0;
+            for (ModelGap peerGap : replica.gaps) {
+                int firstTable = rules.contains(Rule.RETURNED_MEMBER_IS_STILL_AWAITED)
+                        ? peerGap.firstSource
+                        : replica.tableIndex;
+                int constantMask = selectReplicas(other -> IntStream.rangeClosed(firstTable, replica.tableIndex)
+                        .allMatch(table -> groupMasks[table][other] != 0));
+                namedMask |= peerGap.isRestart ? 0 : getSourceMask(replica, peerGap) & ~constantMask;
+            }
+            return namedMask;
         }
     }
 

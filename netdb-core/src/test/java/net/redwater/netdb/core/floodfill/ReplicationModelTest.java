@@ -17,22 +17,22 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationModelTest {
-    /** The first argument is the number of restarts, each with a kept, old or empty disk. */
+    /** The first argument is the number of restarts, each with a kept, old or empty disk. The smallest searches come first. */
     enum Scenario {
         FIXED_TABLE(2, Table.of("ABCD", "CDEF", "")),
-        NETWORK_RESTARTS(4, Table.of("ABCD", "BCDE", "")),
-        MAJORITY_IS_ERASED(4, Table.of("ABCDE", "ABCDE", "")),
-        SENIOR_REPLACES_A_REMOVED_MEMBER(2, Table.of("ABCD", "BCDE", ""), Table.of("BCDE", "BCDE", "")),
+        DISPLACED_MEMBER_RETURNS(
+                1, Table.of("ABCD", "ABCD", ""), Table.of("BCDE", "BCDE", "A"), Table.of("ABCD", "ABCD", "")),
         TWO_REPLACE_A_MEMBER_OF_BOTH_GROUPS(1, Table.of("ABCD", "ABCD", "EF"), Table.of("BCDE", "BCDF", "")),
-        TWO_ARE_REMOVED(2, Table.of("ABCD", "ABCD", "EF"), Table.of("CDEF", "CDEF", "")),
-        NEWCOMER_DISPLACES_A_MEMBER(2, Table.of("ABCD", "ABCD", ""), Table.of("BCDE", "BCDE", "A")),
-        NEWCOMERS_OWN_THE_CLOSEST_GROUP(1, Table.of("ABC", "ABC", ""), Table.of("DEF", "ABC", "")),
-        TABLE_GROWS(2, Table.of("ABC", "ABC", ""), Table.of("ABCDE", "ABCDE", "")),
-        TABLE_SHRINKS(2, Table.of("ABCDE", "ABCDE", ""), Table.of("ABCD", "ABCD", "")),
         SUCCESSOR_IS_REPLACED_IN_TURN(
                 1, Table.of("ABCD", "ABCD", "EF"), Table.of("BCDE", "BCDE", "F"), Table.of("BCDF", "BCDF", "")),
-        DISPLACED_MEMBER_RETURNS(
-                1, Table.of("ABCD", "ABCD", ""), Table.of("BCDE", "BCDE", "A"), Table.of("ABCD", "ABCD", ""));
+        NETWORK_RESTARTS(4, Table.of("ABCD", "BCDE", "")),
+        MAJORITY_IS_ERASED(4, Table.of("ABCDE", "ABCDE", "")),
+        NEWCOMERS_OWN_THE_CLOSEST_GROUP(1, Table.of("ABC", "ABC", ""), Table.of("DEF", "ABC", "")),
+        NEWCOMER_DISPLACES_A_MEMBER(2, Table.of("ABCD", "ABCD", ""), Table.of("BCDE", "BCDE", "A")),
+        SENIOR_REPLACES_A_REMOVED_MEMBER(2, Table.of("ABCD", "BCDE", ""), Table.of("BCDE", "BCDE", "")),
+        TABLE_GROWS(2, Table.of("ABC", "ABC", ""), Table.of("ABCDE", "ABCDE", "")),
+        TWO_ARE_REMOVED(2, Table.of("ABCD", "ABCD", "EF"), Table.of("CDEF", "CDEF", "")),
+        TABLE_SHRINKS(2, Table.of("ABCDE", "ABCDE", ""), Table.of("ABCD", "ABCD", ""));
 
         private final int maxLossCount;
 
