@@ -52,6 +52,7 @@ class SharedClockErrorTest {
         network.advanceTime(15_000);
         stepClocks(stepped, -stepMinutes * MINUTE_MILLIS);
         network.advanceTime(15_000);
+        assertThat(floodfills.subList(0, 8)).allSatisfy(this::assertHoldsRecord);
         setLastPaused(pausedCount, false);
         network.advanceTime(2 * MINUTE_MILLIS);
 
