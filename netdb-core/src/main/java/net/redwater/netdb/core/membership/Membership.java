@@ -366,6 +366,8 @@ public final class Membership implements MembershipView, RequestHandler {
         }
         ViewState state = new ViewState(
                 getTable(), getWriteTables(), isWritable() ? TableState.CURRENT : getTableState(), isIsolated());
+        assert !isReadable() || context.clock().isVerified() : "a table depends on a verified clock";
+        assert !isWritable() || isReadable() : "a table that confirms saves must be readable (R8)";
         if (!state.equals(notifiedState)) {
             notifiedState = state;
             List.copyOf(listeners).forEach(Runnable::run);

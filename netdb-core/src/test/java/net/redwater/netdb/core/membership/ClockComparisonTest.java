@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.membership.state.ClockComparison;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockComparisonTest {
     private static final int PEER_COUNT = 24;
-    private static final int MAJORITY_COUNT = 13;
     private static final long MAX_SKEW_MILLIS = 60_000;
     private static final long HOUR_MILLIS = 3_600_000;
 
@@ -44,7 +44,7 @@ class ClockComparisonTest {
                         Collections.nCopies(agreeingCount, -HOUR_MILLIS),
                         Collections.nCopies(verifiedCount, -HOUR_MILLIS),
                         PEER_COUNT,
-                        MAJORITY_COUNT,
+                        OptionalLong.empty(),
                         PEER_COUNT - agreeingCount,
                         0);
                 assertThat(comparison.confirmsAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
@@ -59,11 +59,34 @@ class ClockComparisonTest {
     }
 
     @Test
+    void bareMajorityOfSteppedClocksConfirmsNoTime() {
+        List<Long> rightOffsets = Collections.nCopies(15, 0L);
+        List<Long> offsets = new ArrayList<>(Collections.nCopies(17, -HOUR_MILLIS));
+        offsets.addAll(rightOffsets);
+
+        assertThat(new ClockComparison(offsets, rightOffsets, 32, OptionalLong.empty(), 0, 0)
+                        .findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
+                .isEmpty();
+    }
+
+    @Test
+    void floodfillCountsItselfOnlyForTheTimeOfItsOwnSystemClock() {
+        List<Long> offsets = Collections.nCopies(4, HOUR_MILLIS);
+
+        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(0), 4, 0)
+                        .findAdjustment(0, MAX_SKEW_MILLIS))
+                .isEmpty();
+        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(HOUR_MILLIS), 4, 0)
+                        .findAdjustment(-HOUR_MILLIS, MAX_SKEW_MILLIS))
+                .hasValue(-HOUR_MILLIS);
+    }
+
+    @Test
     void fastHalfOfThePeersNeitherConfirmsNorSetsATime() {
         List<Long> lies = Collections.nCopies(16, -HOUR_MILLIS);
         List<Long> firstReplies = new ArrayList<>(lies);
         firstReplies.addAll(Collections.nCopies(8, 0L));
-        ClockComparison comparison = new ClockComparison(firstReplies, firstReplies, 32, 17, 0, 0);
+        ClockComparison comparison = new ClockComparison(firstReplies, firstReplies, 32, OptionalLong.empty(), 0, 0);
 
         assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).isEmpty();
         assertThat(comparison.findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS)).isEmpty();
@@ -72,14 +95,14 @@ class ClockComparisonTest {
 
     @Test
     void scatteredPeersWithinTheSkewLeaveTheClockAlone() {
-        ClockComparison comparison =
-                new ClockComparison(List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, 3, 0, 0);
+        ClockComparison comparison = new ClockComparison(
+                List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, OptionalLong.empty(), 0, 0);
         assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).hasValue(0);
     }
 
     private static ClockComparison compare(long honestOffsetMillis, int liarCount, long liarOffsetMillis) {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(PEER_COUNT - liarCount, honestOffsetMillis));
         offsets.addAll(Collections.nCopies(liarCount, liarOffsetMillis));
-        return new ClockComparison(offsets, offsets, PEER_COUNT, MAJORITY_COUNT, 0, 0);
+        return new ClockComparison(offsets, offsets, PEER_COUNT, OptionalLong.empty(), 0, 0);
     }
 }

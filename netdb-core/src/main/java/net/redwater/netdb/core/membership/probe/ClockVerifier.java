@@ -114,7 +114,11 @@ public final class ClockVerifier {
         } else if (!comparison.isComplete()) {
             probeClocks(true);
         } else if (!clock.isVerified() && everVerified && isStepNegligible(comparison, systemAdjustmentMillis)) {
-            adjustClock(comparison, systemAdjustmentMillis);
+            adjustClock(
+                    comparison,
+                    comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
+                            ? 0
+                            : systemAdjustmentMillis);
         } else if (clock.isVerified()) {
             probing = false;
         } else {
@@ -122,11 +126,10 @@ public final class ClockVerifier {
         }
     }
 
-    /** The system clock agrees with the time that was verified before, so it is right whether it stepped or was suspended. */
+    /** The system clock is within the skew of the last verified time, so both are tolerable, and any replies may choose. */
     private boolean isStepNegligible(ClockComparison comparison, long systemAdjustmentMillis) {
-        return Math.abs(systemAdjustmentMillis) <= getMaxSkewMillis() / 2
-                && !comparison.offsetsMillis().isEmpty()
-                && !comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis());
+        return Math.abs(systemAdjustmentMillis) <= getMaxSkewMillis()
+                && !comparison.offsetsMillis().isEmpty();
     }
 
     private void waitForConnection() {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -39,6 +40,12 @@ public final class Roster {
     /** {@code sortedMembers} must be in strictly increasing order of unsigned position. */
     public Roster(CryptoSuite crypto, List<Member> sortedMembers) {
         members = List.copyOf(sortedMembers);
+        assert IntStream.range(1, members.size())
+                        .allMatch(index -> Long.compareUnsigned(
+                                        members.get(index - 1).getPosition(),
+                                        members.get(index).getPosition())
+                                < 0)
+                : "the members' positions must increase";
         ByteWriter manifestWriter = new ByteWriter();
         int startIndex = 0;
         while (startIndex < members.size()) {

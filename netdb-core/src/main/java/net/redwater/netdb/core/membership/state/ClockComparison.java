@@ -12,7 +12,7 @@ import net.redwater.netdb.core.runtime.Clock;
  *
  * @param offsetsMillis the wall time when the request was sent minus each peer's time
  * @param verifiedOffsetsMillis the offsets of the peers whose own clocks are verified
- * @param majorityCount how many peers are a majority of the sample
+ * @param ownOffsetMillis the offset of the local system clock, if this router and the peers are all floodfills
  * @param silentCount the peers that gave no time until the timeout. One that was not awaited counts as disagreeing.
  * @param roundTripMillis the duration of the request, by which an offset may be too low
  */
@@ -20,7 +20,7 @@ public record ClockComparison(
         List<Long> offsetsMillis,
         List<Long> verifiedOffsetsMillis,
         int peerCount,
-        int majorityCount,
+        OptionalLong ownOffsetMillis,
         int silentCount,
         long roundTripMillis) {
     public ClockComparison {
@@ -54,7 +54,9 @@ public record ClockComparison(
                             .map(this::getOffsetMillis)
                             .toList(),
                     peerCount,
-                    sample.getMajorityCount(),
+                    sample.includesSelf()
+                            ? OptionalLong.of(clock.getWallTimeMillis() - clock.getSystemTimeMillis())
+                            : OptionalLong.empty(),
                     allAwaited ? peerCount - times.size() : 0,
                     roundTripMillis);
         }
@@ -65,7 +67,7 @@ public record ClockComparison(
     }
 
     /**
-     * Returns whether the peers confirm the wall time plus {@code adjustmentMillis}. That takes a majority of the sample, or over a
+     * Returns whether the peers confirm the wall time plus {@code adjustmentMillis}. That takes a decisive majority, or over a
      * third of it with verified clocks if fewer disagree. A third is more than may be hostile, and an honest peer is verified only
      * by the same rule, so a time spreads only after a majority has shown it.
      */
@@ -75,7 +77,7 @@ public record ClockComparison(
         }
         long toleranceMillis = getToleranceMillis(maxSkewMillis);
         long agreeingCount = countAgreeing(offsetsMillis, adjustmentMillis, toleranceMillis);
-        return agreeingCount >= majorityCount
+        return isDecisive(adjustmentMillis, toleranceMillis)
                 || (2 * agreeingCount > peerCount - silentCount
                         && 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, toleranceMillis) > peerCount);
     }
@@ -89,7 +91,7 @@ public record ClockComparison(
 
     /**
      * Returns what to add to the wall time: preferably what leads to the system time, else nothing, else what leads to the
-     * peers' median. That needs a majority of the sample, and two thirds of those that are not silent. Empty if they confirm none.
+     * peers' median. That needs a decisive majority. Empty if they confirm none.
      */
     public OptionalLong findAdjustment(long systemAdjustmentMillis, long maxSkewMillis) {
         for (long adjustmentMillis : List.of(systemAdjustmentMillis, 0L)) {
@@ -100,8 +102,7 @@ public record ClockComparison(
         if (offsetsMillis.size() < 2) {
             return OptionalLong.empty();
         }
-        long agreeingCount = countAgreeing(offsetsMillis, -getMedianMillis(), maxSkewMillis);
-        return agreeingCount >= majorityCount && 3 * agreeingCount >= 2L * (peerCount - silentCount)
+        return isDecisive(-getMedianMillis(), maxSkewMillis)
                 ? OptionalLong.of(-getMedianMillis())
                 : OptionalLong.empty();
     }
@@ -113,6 +114,15 @@ public record ClockComparison(
 
     public long getMedianMillis() {
         return getMedian(offsetsMillis);
+    }
+
+    /** A bare majority of a sample may be a minority of all floodfills, so it counts only against silence. */
+    private boolean isDecisive(long adjustmentMillis, long toleranceMillis) {
+        long agreeingCount = countAgreeing(offsetsMillis, adjustmentMillis, toleranceMillis);
+        List<Long> ownOffsetsMillis = ownOffsetMillis.stream().boxed().toList();
+        long ownCount = countAgreeing(ownOffsetsMillis, adjustmentMillis, toleranceMillis);
+        return 2 * (agreeingCount + ownCount) > peerCount + ownOffsetsMillis.size()
+                && 3 * (agreeingCount + ownCount) >= 2 * (peerCount - silentCount + ownCount);
     }
 
     /** Each clock may be off by half of the skew, and by up to all of it where the peers are too scattered for an exact median. */

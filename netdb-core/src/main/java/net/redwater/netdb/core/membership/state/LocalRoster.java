@@ -219,6 +219,9 @@ public final class LocalRoster {
         if (pollMonotonicMillis >= suspectUntilMillis) {
             leaseMonotonicMillis = pollMonotonicMillis;
         }
+        assert !cutOff : "no poll counts while this floodfill is cut off (R15)";
+        assert Math.max(confirmedMonotonicMillis, leaseMonotonicMillis) <= context.getMonotonicMillis()
+                : "a lease must not start in the future (R8)";
     }
 
     /** Liars can dispute an entry, so that counts only once, and only after a silence of which this floodfill knows (R14). */

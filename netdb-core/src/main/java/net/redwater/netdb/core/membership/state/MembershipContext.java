@@ -60,9 +60,12 @@ public record MembershipContext(
         return getWallMillis() - limitToSkew(clockOffsets.getMedianMillis().orElse(0));
     }
 
+    /** A far larger offset is ignored: it is of the peers that happen to reply, and only a probe may act on it. */
     public long limitToSkew(long offsetMillis) {
         long maxSkewMillis = getParameters().maxClockSkewMillis();
-        return Math.max(-maxSkewMillis, Math.min(maxSkewMillis, offsetMillis));
+        return Math.abs(offsetMillis) > 2 * maxSkewMillis
+                ? 0
+                : Math.max(-maxSkewMillis, Math.min(maxSkewMillis, offsetMillis));
     }
 
     /** Returns a poll up to the count of the bases that it offers. */

@@ -62,6 +62,8 @@ public final class TableTimeline {
         }
         table = currentTable;
         updateWriteTables(roster, stage);
+        assert writeTables.contains(table) : "a save must count in the table that readers use (R8)";
+        assert retiredTables.size() <= MAX_RETIRED_TABLES;
         scheduleUpdate(roster, stage);
     }
 
