@@ -34,6 +34,9 @@ class RetiredKeyMemoryTest {
         SimulatedRouter thief = network.getRouter(19);
         while (!(thief.publish(stolenKey, forgery) instanceof OperationResult.Saved)) {
             assertThat(network.getTimeMillis() - publishMillis).isLessThan(900_000);
+            // A publisher that has been shown the newer delegation stops by itself.
+            thief.eraseDisk();
+            thief.start();
             network.advanceTime(5000);
         }
         assertThat(network.getTimeMillis() - publishMillis)
