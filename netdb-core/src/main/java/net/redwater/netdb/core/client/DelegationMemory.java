@@ -23,9 +23,6 @@ final class DelegationMemory {
     /** A nonce and a version. */
     static final int VALUE_BYTES = 2 * Long.BYTES;
 
-    /** A master key's clock gives a lower version until the year 10889, and a delegation a higher one since 1974. */
-    private static final long MIN_DELEGATED_VERSION = 1L << 48;
-
     private final Environment environment;
     private final int maxEntryCount;
 
@@ -44,7 +41,7 @@ final class DelegationMemory {
             return delegation.getMinVersion();
         }
         long version = record.getHeader().version();
-        return version >= MIN_DELEGATED_VERSION ? version : 0;
+        return Delegation.isDelegatedVersion(version) ? version : 0;
     }
 
     void loadEntry(Index index, byte[] value) {

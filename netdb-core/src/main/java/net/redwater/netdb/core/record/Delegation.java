@@ -22,7 +22,7 @@ public record Delegation(
     /** Versions follow the clock through half of the range, which leaves the other half for more frequent publishes. */
     public static final long CLOCK_VERSION_COUNT = VERSION_COUNT / 2;
 
-    private static final long MIN_DELEGATED_VERSION = 1L << 46;
+    private static final long MIN_DELEGATED_VERSION = 1L << 48;
 
     private static final long MAX_SECONDS = (1L << Integer.SIZE) - 1;
 
@@ -74,7 +74,7 @@ public record Delegation(
         return getMinVersion() + VERSION_COUNT - 1;
     }
 
-    /** Returns whether {@code version} is above every version that counts milliseconds, as those of delegations since 1972 are. */
+    /** Returns whether {@code version} is above every version that counts milliseconds, as those of delegations since 1975 are. */
     public static boolean isDelegatedVersion(long version) {
         return version >= MIN_DELEGATED_VERSION;
     }
