@@ -66,15 +66,22 @@ final class PublishOperation implements StoreOperation.Listener {
     }
 
     @Override
-    public void handleNewerRecord(SignedRecord newerRecord) {
-        RejectionReason reason = draft.findConflict(newerRecord);
+    public boolean handleNewerRecord(SignedRecord newerRecord) {
+        RejectionReason reason = isLatestPublish() || signer.isSupersededBy(newerRecord.getStamp())
+                ? draft.findConflict(newerRecord)
+                : null;
         if (reason != null) {
             stores.forEach(StoreOperation::cancel);
             callback.accept(new OperationResult.Rejected(reason));
-            return;
+            return true;
+        }
+        if (!isLatestPublish()) {
+            // Signing again would supersede the later publish, which continues above newerRecord if it must.
+            return false;
         }
         record = draft.signRecord();
         start();
+        return true;
     }
 
     /** The publish's result is the weakest among those of its stores. */

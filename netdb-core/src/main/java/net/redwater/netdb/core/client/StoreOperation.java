@@ -45,8 +45,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
         /** Returns whether the publisher has signed no later version than this store's. */
         boolean isLatestPublish();
 
-        /** Reports a newer version that another host, or a forgotten run of this one, published. */
-        void handleNewerRecord(SignedRecord newerRecord);
+        /** Reports a newer version that another host, or a forgotten run of this one, published, or a later one of this publisher. Returns whether that has ended this store. */
+        boolean handleNewerRecord(SignedRecord newerRecord);
 
         void handleResult(OperationResult result);
     }
@@ -167,9 +167,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
     public boolean handleResponse(Attempt attempt, Response response) {
         responseCount++;
         replies.recordResponse(attempt, response);
-        SignedRecord newerRecord = listener.isLatestPublish() ? tally.findNewerRecord(response) : null;
-        if (newerRecord != null) {
-            listener.handleNewerRecord(newerRecord);
+        SignedRecord newerRecord = tally.findNewerRecord(response);
+        if (newerRecord != null && listener.handleNewerRecord(newerRecord)) {
             return true;
         }
         strength = Collections.max(List.of(strength, tally.getStrength()));

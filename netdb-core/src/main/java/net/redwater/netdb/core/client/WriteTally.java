@@ -38,6 +38,7 @@ final class WriteTally {
     private final SignedRecord record;
     private final ReplicaReplies replies;
     private final BooleanSupplier latestPublish;
+    private boolean newerRecordProven;
 
     /** {@code latestPublish} tells whether the publisher has signed no later version than {@code record}. */
     WriteTally(
@@ -85,9 +86,10 @@ final class WriteTally {
     }
 
     boolean hasConfirmed(Contact replica) {
-        // A replica that holds this publisher's next version has made this one obsolete, which is as good.
+        // A replica that holds this publisher's next version has made this one obsolete, which is as good. Only
+        // the record shows that it is not that of a newer delegation.
         return (replies.findReply(replica) instanceof DirectoryReply.Stored
-                        || (claimsNewerVersion(replica) && !latestPublish.getAsBoolean()))
+                        || (claimsNewerVersion(replica) && newerRecordProven && !latestPublish.getAsBoolean()))
                 && context.getMonotonicMillis() - replies.getAttemptStartMillis(replica) <= StoreQuery.ATTEMPT_MILLIS;
     }
 
@@ -110,6 +112,7 @@ final class WriteTally {
                 replies.recordInvalidAttachment(reply.floodfill(), exception.getReason());
             }
         }
+        newerRecordProven |= !newest.equals(record);
         return newest.equals(record) ? null : newest;
     }
 

@@ -5,6 +5,7 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSa
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -87,6 +88,19 @@ class DelegationTest {
 
         network.advanceTime(700_000);
         assertThat(old.results).hasSize(2).endsWith(SUPERSEDED);
+    }
+
+    @Test
+    void overlappingPublishesOfARetiredKeyAreAllRejected() {
+        ServiceIdentity retired = delegate(DAY_MILLIS);
+        network.advanceTime(1000);
+        assertSaved(host, delegate(DAY_MILLIS), record);
+
+        List<OperationResult> results = new ArrayList<>();
+        thief.getPublisher(retired).publish(network.createRecord(), results::add);
+        thief.getPublisher(retired).publish(network.createRecord(), results::add);
+        network.advanceTime(10_000);
+        assertThat(results).containsExactly(SUPERSEDED, SUPERSEDED);
     }
 
     @Test
