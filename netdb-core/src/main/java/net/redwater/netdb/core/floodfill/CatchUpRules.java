@@ -20,9 +20,6 @@ final class CatchUpRules {
         /** Returns whether {@code member} was ready in {@code groups}, or would be if its restart were known to be no rollback. */
         boolean isKept(ReplicaGroups groups, Contact member);
 
-        /** Returns whether {@code member} knew its groups, and those that it awaits outside {@code groups} were copied too. */
-        boolean isCopied(ReplicaGroups groups, Contact member);
-
         /** Returns whether all members of all sources were copied, and all whom they await. */
         boolean hasCopiedAll();
 
@@ -66,11 +63,8 @@ final class CatchUpRules {
     static boolean isGapClosed(List<ReplicaGroups> sources, Evidence evidence) {
         for (ReplicaGroups groups : sources) {
             if (QuorumPolicy.isRead(groups, member -> evidence.isReady(groups, member))
-                    || (QuorumPolicy.isRead(groups, member -> evidence.isKept(groups, member))
-                            && mayCountKeptDisks(
-                                    groups,
-                                    member -> evidence.isCopied(groups, member),
-                                    evidence.isNetworkRestart()))) {
+                    || mayCountKeptDisks(
+                            groups, member -> evidence.isKept(groups, member), evidence.isNetworkRestart())) {
                 return true;
             }
         }
@@ -79,11 +73,12 @@ final class CatchUpRules {
 
     /**
      * Returns whether the disks of restarted replicas count toward a read, although each may have been rolled back: fewer than a
-     * third of each group were not copied. Promise 1 forbids waiting for those, and after a restart of the network for any senior.
+     * third of each group are missing. Promise 1 forbids waiting for those, and after a restart of the network for any senior.
      */
-    static boolean mayCountKeptDisks(ReplicaGroups groups, Predicate<Contact> isCopied, boolean isNetworkRestart) {
-        return lacksFewerThanAThird(groups.closest(), isCopied)
-                && (isNetworkRestart || lacksFewerThanAThird(groups.senior(), isCopied));
+    static boolean mayCountKeptDisks(ReplicaGroups groups, Predicate<Contact> isKept, boolean isNetworkRestart) {
+        return QuorumPolicy.isRead(groups, isKept)
+                && lacksFewerThanAThird(groups.closest(), isKept)
+                && (isNetworkRestart || lacksFewerThanAThird(groups.senior(), isKept));
     }
 
     /** Returns whether over two thirds of a floodfill and its {@code peerCount} peers have restarted together. */
@@ -122,7 +117,7 @@ final class CatchUpRules {
         return 2 * (heardCount + 1) > peerCount + 1;
     }
 
-    private static boolean lacksFewerThanAThird(List<Contact> group, Predicate<Contact> isCopied) {
-        return group.stream().filter(isCopied.negate()).count() <= QuorumPolicy.getMaxFaultCount(group);
+    private static boolean lacksFewerThanAThird(List<Contact> group, Predicate<Contact> isKept) {
+        return group.stream().filter(isKept.negate()).count() <= QuorumPolicy.getMaxFaultCount(group);
     }
 }

@@ -28,7 +28,7 @@ record Coverage(
     /**
      * What peers need to know of a {@link Gap}.
      *
-     * @param awaitedPositions the unheard replicas that have left or joined the groups, of which a peer with a new disk does not know. A restart awaits none, because their successors do.
+     * @param awaitedPositions the former replicas that have not been heard, of which a peer with a new disk does not know. A restart awaits none, because their successors do.
      */
     record Exclusion(
             KeyRegion region, int groupMask, int maxGroupSize, boolean isRestart, List<Long> awaitedPositions) {
@@ -91,20 +91,16 @@ record Coverage(
         return bytes.length > maxBytes ? NONE.encode(List.of()) : bytes;
     }
 
-    /**
-     * Returns whether the replica at {@code position} knows that it has {@code region} in {@code groups}, or had it.
-     *
-     * @param areCurrent whether those are the current groups, which a former range says nothing about: the replica may have
-     *     regained the region without knowing it yet
-     */
-    boolean knowsGroups(long position, KeyRegion region, ReplicaGroups groups, boolean areCurrent) {
-        return groups.isAnswerCounted(position, getRangeMask(region, areCurrent, true));
+    /** Returns whether the replica at {@code position} knows that it has {@code region} in the current {@code groups}. */
+    boolean knowsGroups(long position, KeyRegion region, ReplicaGroups groups) {
+        return groups.isAnswerCounted(position, getGroupMask(ranges, region));
     }
 
     /**
      * Returns whether the replica at {@code position} counts toward a read of {@code region} in {@code groups}.
      *
-     * @param areCurrent as in {@link #knowsGroups}
+     * @param areCurrent whether those are the current groups, which a former range says nothing about: the replica may have
+     *     regained the region without knowing it yet
      * @param trustsKeptDisk whether to assume that its restarts were no rollbacks
      */
     boolean isCounted(

@@ -107,10 +107,6 @@ record Gap(
         return !sources.isEmpty() && getCurrentGroups().getGroupMask(position) != 0;
     }
 
-    boolean isMemberOfAllSources(long position) {
-        return sources.stream().allMatch(groups -> groups.getGroupMask(position) != 0);
-    }
-
     static List<Long> getPositions(ReplicaGroups groups) {
         return groups.getMembers().stream().map(Contact::getPosition).toList();
     }

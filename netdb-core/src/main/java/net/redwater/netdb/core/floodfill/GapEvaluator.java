@@ -3,7 +3,6 @@ package net.redwater.netdb.core.floodfill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -80,22 +79,14 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isCounted(gap, region, groups, member.getPosition(), true);
         }
 
-        @Override
-        public boolean isCopied(ReplicaGroups groups, Contact member) {
-            Coverage coverage = evaluator.findCoverage(gap, region, member.getPosition());
-            return coverage != null
-                    && coverage.knowsGroups(member.getPosition(), region, groups, groups.equals(gap.getCurrentGroups()))
-                    && hasCopiedAwaited(List.of(member.getPosition()), position -> groups.getGroupMask(position) != 0);
-        }
-
         /** A current member that does not know its groups yet cannot tell whom it has to wait for. */
         @Override
         public boolean hasCopiedAll() {
             ReplicaGroups groups = gap.getCurrentGroups();
-            return hasCopiedAwaited(gap.getAllPositions(), position -> false)
+            return hasCopiedAwaited()
                     && groups.getMembers().stream().map(Contact::getPosition).allMatch(position -> {
                         Coverage coverage = evaluator.findCoverage(gap, region, position);
-                        return coverage != null && coverage.knowsGroups(position, region, groups, true);
+                        return coverage != null && coverage.knowsGroups(position, region, groups);
                     });
         }
 
@@ -104,16 +95,16 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isNetworkRestart;
         }
 
-        /** Returns whether {@code positions} were copied, and in turn all whom they await, except where {@code isExempt}. */
-        private boolean hasCopiedAwaited(List<Long> positions, Predicate<Long> isExempt) {
-            List<Long> requiredPositions = new ArrayList<>(positions);
+        /** Returns whether the replicas of the gap were copied, and in turn all whom they await. */
+        private boolean hasCopiedAwaited() {
+            List<Long> requiredPositions = new ArrayList<>(gap.getAllPositions());
             for (int index = 0; index < requiredPositions.size(); index++) {
                 Coverage coverage = evaluator.findCoverage(gap, region, requiredPositions.get(index));
                 if (coverage == null) {
                     return false;
                 }
                 for (long position : coverage.getAwaitedPositions(region)) {
-                    if (!isExempt.test(position) && !requiredPositions.contains(position)) {
+                    if (!requiredPositions.contains(position)) {
                         requiredPositions.add(position);
                     }
                 }

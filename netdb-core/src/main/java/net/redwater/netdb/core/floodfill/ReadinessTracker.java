@@ -353,7 +353,7 @@ final class ReadinessTracker {
                                 gap.maxGroupSize(),
                                 gap.isRestart(),
                                 evaluator.findUnheardPositions(gap, gap.region()).stream()
-                                        .filter(position -> !gap.isRestart() && !gap.isMemberOfAllSources(position))
+                                        .filter(position -> !gap.isRestart() && !gap.isCurrentMember(position))
                                         .toList()))
                         .toList());
     }

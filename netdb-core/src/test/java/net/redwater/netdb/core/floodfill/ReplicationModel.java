@@ -12,10 +12,14 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -28,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * CatchUpRules}. The publisher and the replicas learn of each table at any time, any replica may lose its disk or restart with the disk of any earlier moment, and
  * every save, read and catch-up may reach any subset of the replicas. That covers crashes, pauses, partitions and loss.
  *
- * <p>A replica may also hold an older version that looks newer: of a retired delegation, or by a clock that is behind.
+ * <p>The clocks of any set of replicas, and the reader's, may step together at any moment. A replica may also hold an older
+ * version that looks newer: of a retired delegation, or by a clock that is behind.
  *
  * <p>Waits are modeled as the conditions that they establish, and a catch-up reads its subset in one step.
  */
@@ -50,16 +55,17 @@ final class ReplicationModel {
         RESTARTED_PEER_IS_NOT_READY,
         KEPT_DISKS_AWAIT_TWO_THIRDS,
         KEPT_DISKS_AWAIT_SENIORS_UNLESS_THE_NETWORK_RESTARTED,
-        COPIED_MEMBER_AWAITS_NO_OTHER,
+        ONLY_A_COMPLETE_DISK_IS_KEPT,
         FORMER_RANGE_IS_ONLY_KEPT_AFTER_A_RESTART,
         RECOVERY_COMPARES_VERSIONS,
         RECOVERY_NEEDS_A_PUBLISHER,
+        RETENTION_COUNTS_RUNNING_TIME,
+        CATCH_UP_COPIES_RECORDS_OF_ANY_AGE,
+        ANSWER_SHARES_THE_TIME_OF_THE_READER,
         CATCH_UP_AWAITS_LOST_ACKNOWLEDGMENTS,
         GAP_SURVIVES_A_RESTART,
         ONLY_READY_PEERS_COUNT,
         AWAITED_REPLICAS_ARE_INHERITED,
-        AWAITING_IS_TRANSITIVE,
-        RETURNED_MEMBER_IS_STILL_AWAITED,
         HEARD_MEMBER_KNOWS_ITS_GROUPS,
         FORMER_RANGE_COUNTS_ONLY_IN_FORMER_GROUPS
     }
@@ -89,6 +95,8 @@ final class ReplicationModel {
 
     private static final long GAP_TIME_MILLIS = 1_000_000_000;
     private static final long[] CLOCK_STEPS_MILLIS = {0, -3_600_000, 3_600_000};
+
+    private static final RecordHeader SAVED_HEADER = createHeader(GAP_TIME_MILLIS, null);
 
     /** Published before the saved version. */
     private static final RecordHeader EARLIER_HEADER = createHeader(GAP_TIME_MILLIS - 60_000, null);
@@ -153,6 +161,7 @@ final class ReplicationModel {
     private final Set<Rule> rules;
     private final int replicaCount;
     private final boolean recoversWithAnOlderVersion;
+    private final boolean hasFalseExpiry;
     private final int[][] groupMasks;
     private final boolean[][] saveMasks;
     private final boolean[][] readMasks;
@@ -179,6 +188,7 @@ final class ReplicationModel {
                 readMasks[table][mask] = isRead(groups, toPredicate(mask));
             }
         }
+        hasFalseExpiry = canReaderExpireSave();
     }
 
     Result search() {
@@ -191,7 +201,7 @@ final class ReplicationModel {
             if (isRollbackExcused(state)) {
                 continue;
             }
-            if (hasStaleRead(state)) {
+            if (hasStaleRead(state) || (state.saved && hasFalseExpiry)) {
                 return new Result(describePath(state), steps.size(), canFinish);
             }
             canFinish |= state.saved
@@ -331,6 +341,13 @@ final class ReplicationModel {
         if (state.lossCount < maxLossCount && mayLoseDisk(state, index)) {
             addRestartSteps(state.withProgress(state.earlyAckMask, state.saved, state.lossCount + 1), state, index);
         }
+        if (replica.holds && isDroppedByAClockWithout(Rule.RETENTION_COUNTS_RUNNING_TIME)) {
+            addState(
+                    state,
+                    "clock step deletes at replica",
+                    index,
+                    state.withReplica(index, replica.withProgress(false, replica.tableIndex, replica.gaps)));
+        }
         if (!replica.gaps.isEmpty() && state.saved && recoversWithAnOlderVersion) {
             addState(
                     state,
@@ -345,7 +362,9 @@ final class ReplicationModel {
                 if (hasWaited(state, index, gap) && isGapClosed(state, index, gap, reachedMask)) {
                     List<ModelGap> gaps = new ArrayList<>(replica.gaps);
                     gaps.remove(gap);
-                    boolean holds = (holderMask & reachedMask) != 0;
+                    boolean holds = replica.holds
+                            || ((holderMask & reachedMask) != 0
+                                    && !isDroppedByAClockWithout(Rule.CATCH_UP_COPIES_RECORDS_OF_ANY_AGE));
                     addState(
                             state,
                             "catch up at replica",
@@ -397,6 +416,39 @@ final class ReplicationModel {
         }
         int startTable = rules.contains(Rule.FORMER_RANGE_IS_ONLY_KEPT_AFTER_A_RESTART) ? table : disk.firstTable;
         return changed.withReplica(index, new Replica(disk.holds, disk.firstTable, startTable, table, gaps));
+    }
+
+    /** Returns whether the save looks obsolete to a stepped wall clock, which decides only if {@code rule} is left out. */
+    private boolean isDroppedByAClockWithout(Rule rule) {
+        return !rules.contains(rule)
+                && Arrays.stream(CLOCK_STEPS_MILLIS)
+                        .anyMatch(step -> !TestRecords.PARAMETERS.isRetained(SAVED_HEADER, GAP_TIME_MILLIS + step));
+    }
+
+    /**
+     * Returns whether a reader whose clock has stepped past the expiry gets a read from any set of replicas that share the step.
+     * If that set is a read by itself, nothing that the reader hears shows the true time.
+     */
+    private boolean canReaderExpireSave() {
+        for (long step : CLOCK_STEPS_MILLIS) {
+            long readerMillis = GAP_TIME_MILLIS + step;
+            for (int steppedMask = 0;
+                    steppedMask < 1 << replicaCount && SAVED_HEADER.isExpired(readerMillis);
+                    steppedMask++) {
+                int mask = steppedMask;
+                int countedMask = selectReplicas(index -> !rules.contains(Rule.ANSWER_SHARES_THE_TIME_OF_THE_READER)
+                        || new DirectoryReply.Answer(
+                                        VersionStamp.NONE,
+                                        ReplicaGroups.ALL_GROUPS,
+                                        Referral.NONE,
+                                        hasBit(mask, index) ? readerMillis : GAP_TIME_MILLIS)
+                                .isTimeWithin(readerMillis, readerMillis, TestRecords.PARAMETERS.maxClockSkewMillis()));
+                if (Arrays.stream(readMasks).anyMatch(isRead -> isRead[countedMask] && !isRead[mask])) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns whether an older version can pass for one that supersedes the save, at any step of the replica's clock. */
@@ -525,6 +577,9 @@ final class ReplicationModel {
 
         @Override
         public boolean isReady(ReplicaGroups groups, Contact member) {
+            if (!rules.contains(Rule.KEPT_DISKS_AWAIT_TWO_THIRDS)) {
+                return isKept(groups, member);
+            }
             boolean isPeer = member.getPosition() != index;
             return isReachedAndCounted(groups, member, isPeer && !rules.contains(Rule.RESTARTED_PEER_IS_NOT_READY))
                     || (isPeer
@@ -534,25 +589,15 @@ final class ReplicationModel {
 
         @Override
         public boolean isKept(ReplicaGroups groups, Contact member) {
-            return isReachedAndCounted(groups, member, true);
-        }
-
-        @Override
-        public boolean isCopied(ReplicaGroups groups, Contact member) {
-            int peer = (int) member.getPosition();
-            int memberMask = selectReplicas(other -> groups.getGroupMask(other) != 0);
-            return !rules.contains(Rule.KEPT_DISKS_AWAIT_TWO_THIRDS)
-                    || (hasBit(reachedMask, peer)
-                            && groups.isAnswerCounted(peer, getRangeMask(state, peer, isFormer(groups), true))
-                            && ((findAwaitedMask(1 << peer, memberMask) & ~reachedMask) == 0
-                                    || !rules.contains(Rule.COPIED_MEMBER_AWAITS_NO_OTHER)));
+            return isReachedAndCounted(groups, member, true)
+                    || (toPredicate(reachedMask).test(member) && !rules.contains(Rule.ONLY_A_COMPLETE_DISK_IS_KEPT));
         }
 
         @Override
         public boolean hasCopiedAll() {
             int memberMask = getSourceMask(state.replicas.get(index), gap);
             int awaitedMask =
-                    rules.contains(Rule.AWAITED_REPLICAS_ARE_INHERITED) ? findAwaitedMask(memberMask, 0) : memberMask;
+                    rules.contains(Rule.AWAITED_REPLICAS_ARE_INHERITED) ? findAwaitedMask(memberMask) : memberMask;
             boolean areGroupsKnown = true;
             for (int peer = 0; peer < replicaCount; peer++) {
                 areGroupsKnown &= getGroups(currentTable).isAnswerCounted(peer, getRangeMask(state, peer, false, true));
@@ -581,29 +626,16 @@ final class ReplicationModel {
             return gap.firstSource + sources.lastIndexOf(groups);
         }
 
-        /** Returns {@code peerMask} with those outside {@code exemptMask} whom the peers await, directly or in turn. */
-        private int findAwaitedMask(int peerMask, int exemptMask) {
+        /** Returns {@code peerMask} with all whom those peers await, directly or in turn. */
+        private int findAwaitedMask(int peerMask) {
             int awaitedMask = peerMask;
             for (int peer = 0; peer < replicaCount; peer++) {
-                awaitedMask |= hasBit(peerMask, peer) ? getNamedMask(state.replicas.get(peer)) & ~exemptMask : 0;
+                Replica replica = state.replicas.get(peer);
+                for (ModelGap peerGap : replica.gaps) {
+                    awaitedMask |= hasBit(peerMask, peer) && !peerGap.isRestart ? getSourceMask(replica, peerGap) : 0;
+                }
             }
-            return awaitedMask == peerMask || !rules.contains(Rule.AWAITING_IS_TRANSITIVE)
-                    ? awaitedMask
-                    : findAwaitedMask(awaitedMask, exemptMask);
-        }
-
-        /** Returns the replicas that {@code replica} names in its coverage. */
-        private int getNamedMask(Replica replica) {
-            int namedMask = 0;
-            for (ModelGap peerGap : replica.gaps) {
-                int firstTable = rules.contains(Rule.RETURNED_MEMBER_IS_STILL_AWAITED)
-                        ? peerGap.firstSource
-                        : replica.tableIndex;
-                int constantMask = selectReplicas(other -> IntStream.rangeClosed(firstTable, replica.tableIndex)
-                        .allMatch(table -> groupMasks[table][other] != 0));
-                namedMask |= peerGap.isRestart ? 0 : getSourceMask(replica, peerGap) & ~constantMask;
-            }
-            return namedMask;
+            return awaitedMask == peerMask ? awaitedMask : findAwaitedMask(awaitedMask);
         }
     }
 
