@@ -1,0 +1,28 @@
+# A late publish does not close a gap
+
+## Problem
+
+A replica without a source counted for a key as soon as it held a record published a clock skew after its gap opened. Versions do
+not follow publish times between delegations. After a save under a second delegation, 6 of the closest restarted empty while the
+others were paused, and a publish under the first delegation was `SAVED` and then `FOUND`, confirmed.
+
+## Options
+
+| A key counts again with | Result |
+|---|---|
+| Nothing but the end of the retention | Rests on no clock. But a key whose replicas are gone for good stays unavailable for 13 minutes, or 68 for a router, although its owner publishes. |
+| A version of a delegation that was issued after the gap | Not safe: when the replicas' clocks are behind, the retired delegation looks that new too. |
+| A version of the owner's own key that a clock gives after the gap | When the replica's clock is behind, the old record on a restored disk looks that new. `ReplicationModelTest` finds it in 3 steps. |
+| The same, if a publisher has stored it since (chosen) | A delegated service waits for the retention of service records. |
+
+Readiness alone left the publisher's `SAVED` wrong. A replica in a gap now stores a delegated record without acknowledging it. The
+33 s before a gap for a new table starts are exempt: the save needs those replicas, and counts in the old table too.
+
+A gap ended after the longest retention in monotonic time, to which a suspend is added. A clock step that the peers share looks
+like a suspend, so gaps now end by running time, and a restart begins that time again.
+
+## Known limit
+
+The owner's own key is trusted to publish above what was saved. If it has lost its version memory, and a delegated key or a clock
+that was ahead had saved a higher version on replicas that are all unreachable, readers get the owner's latest publish and not that
+higher version. The same holds for an old record that someone stores again while the replicas' clocks are behind by more than the skew.
