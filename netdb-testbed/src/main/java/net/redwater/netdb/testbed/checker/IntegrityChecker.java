@@ -16,6 +16,9 @@ final class IntegrityChecker {
     /** How much of its history a killed process can lose. */
     private static final long MAX_UNRECORDED_MICROS = 3_000_000;
 
+    /** The versions that a publisher skips when it may be changing the authorized clients (R1). */
+    private static final int READER_CHANGE_VERSION_COUNT = 32;
+
     private final GroundTruth truth;
     private final boolean publishesMayBeLost;
     private final RouterTimeline reader;
@@ -100,8 +103,15 @@ final class IntegrityChecker {
                 && key.streamPublishes()
                         .anyMatch(shown -> shown.version() > publish.version()
                                 && shown.startMicros() <= publish.endMicros() + allowanceMicros
-                                && lookup.version() > shown.version()
-                                && lookup.version() <= Math.max(shown.version() + 1, maxClockVersion));
+                                && (isSuccessor(lookup.version(), shown.version(), maxClockVersion)
+                                        || isSuccessor(
+                                                lookup.version() - READER_CHANGE_VERSION_COUNT,
+                                                shown.version(),
+                                                maxClockVersion)));
+    }
+
+    private static boolean isSuccessor(long version, long shownVersion, long maxClockVersion) {
+        return version > shownVersion && version <= Math.max(shownVersion + 1, maxClockVersion);
     }
 
     /** Versions follow the clock (R1), so the distance from {@code previous} tells when the version was signed. */
