@@ -40,6 +40,9 @@ The wrong answers that the first fixes left:
 | 431, 843 | `NOT_FOUND` up to 50 s early, by a wall time that was ahead of a right system clock. In 431 it was the median of 3 replies, 2 of them wrong. |
 | Majority steps | The floodfills' wrong time becomes the network's, and readers and publishers expire and date records by it. |
 
+On 64d3a71, 140 seeds from 257 of the five patterns other than `MAJORITY_CLOCK_STEP` have no lost record, 5 seeds with failed calls and 3 with
+wrong answers: 431, 843 and 362. In 362, replicas that have not caught up show the retired key's own next version, which counts as a confirmation.
+
 ## Wrong guesses in the checker
 
 - A record that a clock 15 minutes behind had signed a second ago counted as expired, also for a reader with the same clock. The checker
