@@ -38,7 +38,7 @@ def run_retired_key(injector: FaultInjector, random: Random) -> None:
             readers.enter_context(target.run_readers())
             for _ in range(THIEF_PUBLISH_COUNT):
                 time.sleep(5)
-                target.publish_with_retired_key(retired, THIEF)
+                target.publish_with_retired_key(retired, injector.publishers[THIEF])
             time.sleep(10)
         time.sleep(READ_SECONDS)
 
@@ -58,11 +58,15 @@ def run_stolen_keys(injector: FaultInjector, random: Random) -> None:
         publish_after_withdrawal(injector, is_published)
     time.sleep(max(0, expiry_time - time.monotonic()))
     # Replicas and clients delete expired versions periodically, hence several attempts.
-    for _ in range(THIEF_PUBLISH_COUNT):
+    # Each uses a new router, because one that was shown the newer delegation refuses.
+    is_saved = False
+    for host in injector.hosts:
         time.sleep(15)
-        target.publish_with_retired_key(stolen, THIEF)
+        is_saved |= target.publish_with_retired_key(stolen, host)
         with target.run_readers():
             time.sleep(5)
+    if not is_saved:
+        raise RuntimeError("expected a save of the stolen key, to test the readers")
 
 
 def publish_after_withdrawal(injector: FaultInjector, is_published: bool) -> None:
@@ -75,7 +79,7 @@ def publish_after_withdrawal(injector: FaultInjector, is_published: bool) -> Non
     target.save_withdrawal(MASTER)
     with target.run_readers():
         for host in (THIEF, OWNER) * (THIEF_PUBLISH_COUNT // 2):
-            target.publish_with_retired_key(stolen, host)
+            target.publish_with_retired_key(stolen, injector.publishers[host])
             time.sleep(6)
         # A withdrawal must not lock the owner out.
         target.save_version(target.create_delegation(), MASTER)

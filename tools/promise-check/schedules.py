@@ -182,7 +182,9 @@ SCHEDULES = {
     "clocks-with-reader": Schedule(run_clocks_with_reader, LONG_LIFETIME, 4),
     "rollbacks": Schedule(run_rollbacks, NetworkOptions(24, "11m"), 4),
     "retired-key": Schedule(run_retired_key, NetworkOptions(10, "11m"), 4),
-    "stolen-keys": Schedule(run_stolen_keys, NetworkOptions(rotates_keys=True), 4),
+    "stolen-keys": Schedule(
+        run_stolen_keys, NetworkOptions(rotates_keys=True, host_count=4), 4
+    ),
     "private-services": Schedule(
         run_private_services, NetworkOptions(host_count=HOST_COUNT), 4
     ),

@@ -11,7 +11,7 @@ from typing import Callable, Iterator
 from api_client import Service
 from faults import FaultInjector
 from history import Operation, Placement
-from workload import Workload
+from workload import Workload, create_record
 
 THREADS_PER_READER = 4
 # Two lookup timeouts.
@@ -46,7 +46,9 @@ class TargetService:
 
     def save_version(self, delegation: Service | None = None, host: int = 0) -> None:
         """`host` is an index into the publishers."""
-        require_saved(self._publish_version(delegation or self._service, host))
+        publisher = self._routers[self._injector.publishers[host]]
+        service, sequence = delegation or self._service, next(self._sequences)
+        require_saved(self._workload.publish_version(publisher, service, sequence))
 
     def save_withdrawal(self, host: int) -> None:
         client = self._routers[self._injector.publishers[host]].client
@@ -54,8 +56,23 @@ class TargetService:
         self._injector.history.publishes.append(withdrawal)
         require_saved(withdrawal)
 
-    def publish_with_retired_key(self, delegation: Service, host: int) -> None:
-        self._publish_version(delegation, host).uses_retired_key = True
+    def publish_with_retired_key(self, delegation: Service, index: int) -> bool:
+        """Publishes twice on router `index`, and returns whether either was saved.
+
+        A host looks its record up first, and may then send nothing to the replicas.
+        `widen_readers` skips that lookup.
+        """
+        router = self._routers[index]
+        statuses = []
+        for skips_lookup in (True, False):
+            record = create_record(router, delegation, next(self._sequences))
+            if skips_lookup:
+                record["widen_readers"] = True
+            publish = router.client.publish_record(delegation, record)
+            publish.uses_retired_key = True
+            self._injector.history.publishes.append(publish)
+            statuses.append(publish.status)
+        return "SAVED" in statuses
 
     def look_up_on_each_reader(self) -> list[Operation]:
         lookups = [
@@ -81,7 +98,3 @@ class TargetService:
                 workload.stop.set()
             for future in futures:
                 future.result()
-
-    def _publish_version(self, service: Service, host: int) -> Operation:
-        publisher = self._routers[self._injector.publishers[host]]
-        return self._workload.publish_version(publisher, service, next(self._sequences))
