@@ -14,8 +14,15 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.report.Report;
+import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
+import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testbed.simulator.SimulationOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +129,47 @@ class RollbackTest {
         assertFound(reader, service, body);
         assertThat(formerHost.publish(retiredKey, network.createRecord()))
                 .isEqualTo(new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
+    }
+
+    /** Random scenario 30112, whose disks are 39 s old. */
+    @Test
+    void sevenOldDisksUnderLoadGiveNoWrongAnswer() {
+        Scenario scenario = ScenarioFile.parse("seed 30112", """
+                seed = 30112
+                warmup = "10s"
+                duration = "100s"
+                event = [
+                    { at = "0s", kind = "load", publish_factor = 1 },
+                    { at = "29240ms", kind = "pause", duration = "26393ms", role = "floodfill", closest_to = 1, group = "replicas", skip = 7, percent = 100 },
+                    { at = "29240ms", kind = "crash", duration = "1647ms", role = "floodfill", closest_to = 1, group = "replicas", count = 7, disk = "old" },
+                ]
+
+                [network]
+                routers = 64
+                floodfills = 34
+                services = 16
+                probation = "32238ms"
+                link_rtt_ms = [20, 200]
+                loss_percent = 0.0
+                clock_skew = "0s"
+                firewalled_percent = 50
+
+                [load]
+                lookups_per_second = 20
+                router_lookup_percent = 10
+                missing_key_percent = 10
+                republish_interval = "94190ms"
+                early_republish_percent = 50
+                record_bytes = [400, 4096]
+                """);
+
+        Report report = ScenarioSimulation.run(
+                        scenario, SimulationOptions.SINGLE_THREADED, NodeCustomizer.NONE, line -> {})
+                .report();
+
+        assertThat(report.getResults().findings().getCount(FindingKind.WRONG_ANSWER))
+                .as(report::formatSummary)
+                .isZero();
     }
 
     private void startNetwork(int floodfillCount, Predicate<ReplicaGroups> isSuitable) {
