@@ -16,7 +16,8 @@ others were paused, and a publish under the first delegation was `SAVED` and the
 | The same, if a publisher has stored it since (chosen) | A delegated service waits for the retention of service records. |
 
 Readiness alone left the publisher's `SAVED` wrong. A replica in a gap now stores a delegated record without acknowledging it. The
-33 s before a gap for a new table starts are exempt: the save needs those replicas, and counts in the old table too.
+33 s before a gap for a new table starts are exempt: the save needs those replicas, and counts in the old table too. Withholding only `STORED` was not
+enough: in random scenario 362 the retired key's publishes overlapped, and each counted the next one's version as its own save.
 
 A gap ended after the longest retention in monotonic time, to which a suspend is added. A clock step that the peers share looks
 like a suspend, so gaps now end by running time, and a restart begins that time again.

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.floodfill.StoreWaiters.Waiter;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.TrafficClass;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -229,13 +230,19 @@ final class StoreHandler implements RequestHandler {
                     ? store.findTiedRecord(query.routingKey(), query.stamp().version())
                     : null;
         }
-        if (conflictingRecord != null) {
-            waiter.request.reply(
-                    new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflictingRecord.getBytes());
-        } else if (!waiter.fromPublisher || readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
+        // A publisher also counts a later version of its own delegation as a save of the earlier one.
+        Delegation delegation = record.getHeader().delegation();
+        boolean isAcknowledgment = conflictingRecord == null
+                || (delegation != null && query.stamp().version() >= delegation.getMinVersion());
+        if (waiter.fromPublisher
+                && isAcknowledgment
+                && !readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
+            waiter.request.refuse(new DirectoryReply.NotReady().encode());
+        } else if (conflictingRecord == null) {
             waiter.request.reply(new DirectoryReply.Stored().encode(), null);
         } else {
-            waiter.request.refuse(new DirectoryReply.NotReady().encode());
+            waiter.request.reply(
+                    new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflictingRecord.getBytes());
         }
         return true;
     }

@@ -5,6 +5,7 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSa
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.client.OperationResult;
@@ -121,8 +122,13 @@ class RollbackTest {
         network.advanceTime(network.getDefinition().parameters().maxClockSkewMillis() + 8000);
         SimulatedRouter formerHost = network.getRouter(floodfills.size() + 2);
 
-        assertThat(formerHost.publish(retiredKey, network.createRecord()))
-                .isInstanceOf(OperationResult.Unavailable.class);
+        List<OperationResult> results = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            formerHost.getPublisher(retiredKey).publish(network.createRecord(), results::add);
+            network.advanceTime(2000);
+        }
+        network.advanceTime(10_000);
+        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Unavailable.class);
         assertUnavailableFor(10_000);
         paused.forEach(router -> router.setPaused(false));
         network.advanceTime(120_000);
