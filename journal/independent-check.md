@@ -166,6 +166,35 @@ Changes to the tool, all made before it ran on any fix:
 | A replica's 60 s to recover count from its sources' return if they are away for 60 s in total, not only for 60 s before its restart. | In `retired-key` it has no source for 93 s. No earlier schedule restarts a router in the first minute of such an outage. |
 | A target's publish is made once. | It was repeated up to 3 times, which could hide a failed save. |
 
+### After the fixes
+
+Other jobs kept the load average at 45 to 165 on 32 cores. This is each schedule's last run; none was repeated on the same commit.
+
+| Schedule | Commit | Wrong answers or lost records | Result |
+|---|---|---|---|
+| `clocks-paused`, `clocks-cut-off` | `81864fc` | 0 | **Fail:** one publish of each took just over 10 s. |
+| `clocks-disputed`, `clocks-with-reader` | `81864fc` | 0 | Pass |
+| `rollbacks` | `7135a4e` | 0 | Pass |
+| `retired-key` | `7135a4e` | 0, although the 6 empty replicas stored the retired key's record | **Fail:** 7 of 351 publishes were `UNAVAILABLE`. |
+| `stolen-keys` | `7135a4e` | **6,687** | **Fail** |
+| `private-services` | `7135a4e` | 0; all 9 calls were refused or left an unhealthy standby | Pass |
+
+| Open finding | Evidence |
+|---|---|
+| A withdrawal retires a delegation only if the network holds one of its records. | Otherwise the older key's publish is `SAVED` within a second, and lookups confirm its record while the withdrawal is live. With a live record, all 8 attempts were `REJECTED`. No reader accepted the older key after the retention, although it was saved 8 times. |
+| A publish that times out has 150 ms of slack, instead of 700. | Its timeout is now 9.85 s. On `2452f5a`, 67 publishes in 7 runs took over 10 s, and no lookup did. |
+| A host stops renewing after 32 conditional versions. | In `retired-key`, lookups lack a quorum but saves have one. Publishers saved up to the 32nd version, each after 3 s, and then failed until the paused floodfills returned. `153d6e8` saved them all. The guarantees may excuse this, as the empty replicas have no source; the check was left as it is. |
+
+Earlier runs failed for other reasons too. On `125057b`, which lacked the fix of readiness, `retired-key` had 2,983 wrong answers. Its five
+schedules also had 19 `BUSY` publishes and 3 late lookups, all in the first 40 s. Four devnets did not start within 120 s, at load
+averages of 100 and more. For that reason the suite's only complete run, on `2452f5a`, failed, in 426 s with its build.
+
+The first `stolen-keys` on the fixes tested no reader after the retention: the thief's router had been shown the newer delegation, and
+refused all four attempts itself. Each attempt now uses a new router, one of them must be saved, and every publish of a retired key is also
+made with `widen_readers`, which skips the host's lookup. On `153d6e8` that version has 4,424 and 13,445 violations.
+
+Of the ten earlier schedules, only `kills` has run on the fixes (`2452f5a`). It passed.
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |
