@@ -50,8 +50,11 @@ final class DelegationMemory {
 
     /** Returns whether the identity has seen a record that retires the key which signed {@code record}. */
     boolean isRetired(byte[] slotKey, SignedRecord record) {
-        return record.getHeader().delegation() != null
-                && record.getHeader().version() < readMinVersion(slotKey, entries.get(computeIndex(slotKey)));
+        return record.getHeader().delegation() != null && record.getHeader().version() < getMinVersion(slotKey);
+    }
+
+    long getMinVersion(byte[] slotKey) {
+        return readMinVersion(slotKey, entries.get(computeIndex(slotKey)));
     }
 
     /** Durably retires the delegations that {@code record} supersedes. That takes one write per delegation. */

@@ -31,9 +31,6 @@ final class HostCoordinator implements PublicationListener {
     private static final OperationResult READERS_WIDENED =
             new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
 
-    /** A standby's first result may take a lookup and a publish, but is due within the 10 s of one. */
-    private static final long FIRST_RESULT_TIMEOUT_MILLIS = 9800;
-
     /** Publishes a record once, and passes the version that its lookup found, if any, to {@code checkListener}. */
     interface PublishAction {
         void publishRecord(
@@ -70,6 +67,8 @@ final class HostCoordinator implements PublicationListener {
     private long checkAtMillis = Long.MAX_VALUE;
 
     private @Nullable Cancellable firstResultTimer;
+    private OperationResult missingResult =
+            new OperationResult.Unavailable("the standby has neither found a live record nor saved its own yet");
 
     /** The wall time at which the last record of another host is about to lapse, if one is known. */
     private long takeoverMillis = Long.MAX_VALUE;
@@ -116,7 +115,8 @@ final class HostCoordinator implements PublicationListener {
         }
         // Even if every check fails, a record that is live now has lapsed by then.
         takeoverMillis = Math.min(takeoverMillis, getWallTimeMillis() + lifetimeMillis);
-        firstResultTimer = context.schedule(FIRST_RESULT_TIMEOUT_MILLIS, this::reportMissingResult);
+        // The first result may take a check and a publish, but has the timeout of one call.
+        firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
         checkRecord();
     }
 
@@ -173,7 +173,7 @@ final class HostCoordinator implements PublicationListener {
 
     private void checkRecord() {
         checkAtMillis = Long.MAX_VALUE;
-        check = probe.findNewestVersion(this::handleVersion, failure -> handleFailedCheck());
+        check = probe.findNewestVersion(this::handleVersion, this::handleFailedCheck);
     }
 
     /** Handles a standby's check. */
@@ -204,7 +204,8 @@ final class HostCoordinator implements PublicationListener {
     }
 
     /** A needless takeover costs one version, so a standby that cannot check assumes that the active host has stopped. */
-    private void handleFailedCheck() {
+    private void handleFailedCheck(OperationResult failure) {
+        missingResult = failure instanceof OperationResult.Busy ? failure : missingResult;
         if (getWallTimeMillis() >= takeoverMillis) {
             startPublishing();
         }
@@ -250,8 +251,7 @@ final class HostCoordinator implements PublicationListener {
 
     private void reportMissingResult() {
         if (firstResultTimer != null) {
-            handleResult(new OperationResult.Unavailable(
-                    "the standby has neither found a live record nor saved its own yet"));
+            handleResult(missingResult);
         }
     }
 

@@ -17,8 +17,8 @@ import net.redwater.netdb.core.runtime.Environment;
 final class OperationGuard {
     private static final long POLL_INTERVAL_MILLIS = 20;
 
-    /** A call that has waited ends at this age, even if its operation, which started late, has not timed out yet. */
-    private static final long CALL_TIMEOUT_MILLIS = 9800;
+    /** A call that has waited ends at this age. The timeout of its operation, whose result is more specific, comes first. */
+    static final long CALL_TIMEOUT_MILLIS = AttemptScheduler.OPERATION_TIMEOUT_MILLIS + 200;
 
     private final Environment environment;
     private final MembershipView membership;
@@ -49,10 +49,13 @@ final class OperationGuard {
         };
     }
 
-    /** Like {@link #runLookup}, but checks the result by the new clock instead: a repetition could supersede a later publish. */
-    void runPublish(Consumer<Consumer<OperationResult>> starter, Consumer<OperationResult> callback) {
+    /**
+     * Like {@link #runLookup}, but checks the result by the new clock instead: a repetition could supersede a later publish.
+     * {@code callMillis} is in running time.
+     */
+    void runPublish(long callMillis, Consumer<Consumer<OperationResult>> starter, Consumer<OperationResult> callback) {
         new Call(
-                        getRunningMillis(),
+                        callMillis,
                         starter,
                         (result, guardedCallback) -> guardedCallback.accept(revalidatePublish(result)),
                         callback)

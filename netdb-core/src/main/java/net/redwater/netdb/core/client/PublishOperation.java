@@ -39,6 +39,7 @@ final class PublishOperation implements StoreOperation.Listener {
             Draft draft,
             Backoff backoff,
             SignedRecord record,
+            long deadlineMillis,
             Consumer<OperationResult> callback) {
         this.context = context;
         this.signer = signer;
@@ -46,7 +47,7 @@ final class PublishOperation implements StoreOperation.Listener {
         this.backoff = backoff;
         this.record = record;
         this.callback = callback;
-        deadlineMillis = context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
+        this.deadlineMillis = deadlineMillis;
     }
 
     void start() {

@@ -8,6 +8,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientPublicKey;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.ReaderPolicy;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
     private static final long INITIAL_ATTEMPT_INTERVAL_MILLIS = 400;
     private static final long MAX_ATTEMPT_INTERVAL_MILLIS = 6400;
+    private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private final ClientContext context;
     private final Identity owner;
@@ -82,7 +84,7 @@ public final class Publisher {
      * the result is higher if the replicas showed another record of this owner.
      */
     public void publish(RecordBody body, LongConsumer versionListener, Consumer<OperationResult> callback) {
-        new Publish(body, ReaderPolicy.WIDEN, false).start(versionListener, callback);
+        new Publish(body, ReaderPolicy.WIDEN, versionListener, callback).start();
     }
 
     /** Publishes a service's {@code record} once. Unless {@code policy} permits wider readers, it first looks the record up. */
@@ -116,12 +118,21 @@ public final class Publisher {
     public void withdraw(Consumer<OperationResult> callback) {
         stopCoordinator();
         republisher.stop();
-        Publish withdrawal = new Publish(null, ReaderPolicy.WIDEN, false);
         if (host == null) {
-            withdrawal.start(version -> {}, callback);
-        } else {
-            host.queue().submitUnchecked(queueCallback -> withdrawal.start(version -> {}, queueCallback), callback);
+            new Publish(null, ReaderPolicy.WIDEN, version -> {}, callback).start();
+            return;
         }
+        // A delegation that is issued after the result must not be from the second that the withdrawal retires.
+        long deadlineMillis = context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
+        Consumer<OperationResult> delayedCallback = result -> {
+            SignedRecord saved = result.getServedRecord();
+            long nowMillis = context.environment().clock().getPublishTimeMillis();
+            long delayMillis = saved != null && saved.getHeader().version() >= Delegation.getRevokingVersion(nowMillis)
+                    ? Math.min(1000 - nowMillis % 1000, deadlineMillis - context.getMonotonicMillis())
+                    : 0;
+            context.schedule(Math.max(0, delayMillis), () -> callback.accept(result));
+        };
+        host.queue().submitUnchecked(new Publish(null, ReaderPolicy.WIDEN, version -> {}, delayedCallback)::start);
     }
 
     /** Returns whether the hosted record is not published because it would widen the service's readers. */
@@ -151,17 +162,19 @@ public final class Publisher {
             Consumer<RecordProbe.Version> checkListener,
             Consumer<OperationResult> callback) {
         CheckedPublishQueue queue = Objects.requireNonNull(host).queue();
+        Publish publish = new Publish(record, policy, version -> {}, callback);
         if (policy == ReaderPolicy.WIDEN) {
-            queue.submitUnchecked(queueCallback -> publish(record, queueCallback), callback);
+            queue.submitUnchecked(publish::start);
             return;
         }
         queue.submitChecked(
                 () -> isConditionalAllowed(record.authorizedClients()),
-                (version, queueCallback) -> {
+                version -> {
                     if (version != null) {
                         checkListener.accept(version);
                     }
-                    new Publish(record, policy, version == null).start(signedVersion -> {}, queueCallback);
+                    publish.conditional = version == null;
+                    publish.start();
                 },
                 callback);
     }
@@ -178,32 +191,42 @@ public final class Publisher {
         }
     }
 
-    /** One call's body, from its admission to its last signature. */
+    /** One call's body, from the call to its last signature. */
     private final class Publish implements PublishOperation.Draft {
         /** Null for a withdrawal. */
         private final @Nullable RecordBody body;
 
         private final @Nullable List<ClientPublicKey> clients;
         private final ReaderPolicy policy;
-        private final boolean conditional;
+        private final LongConsumer versionListener;
+        private final Consumer<OperationResult> callback;
+
+        /** In running time. The timeout includes the lookup and every wait. */
+        private final long callMillis = context.environment().clock().getRunningMillis();
+
+        private boolean conditional;
         private byte[] encodedBody = new byte[0];
 
-        Publish(@Nullable RecordBody body, ReaderPolicy policy, boolean conditional) {
+        Publish(
+                @Nullable RecordBody body,
+                ReaderPolicy policy,
+                LongConsumer versionListener,
+                Consumer<OperationResult> callback) {
             this.body = body;
             this.policy = policy;
-            this.conditional = conditional;
+            this.versionListener = versionListener;
+            this.callback = callback;
             clients = body instanceof ServiceRecord record ? record.authorizedClients() : null;
         }
 
-        void start(LongConsumer versionListener, Consumer<OperationResult> callback) {
+        void start() {
             long lifetimeMillis = context.network()
                     .parameters()
                     .getLifetimeMillis(owner.getLookupTarget().getRecordType());
             operations.startPublish(
                     lifetimeMillis,
                     callback,
-                    trackedCallback -> guard.runPublish(
-                            guardedCallback -> startOperation(versionListener, guardedCallback), trackedCallback));
+                    trackedCallback -> guard.runPublish(callMillis, this::startOperation, trackedCallback));
         }
 
         @Override
@@ -219,11 +242,11 @@ public final class Publisher {
             return rememberReaders(signer.signRecord(encodedBody, changesReaders()));
         }
 
-        private void startOperation(LongConsumer versionListener, Consumer<OperationResult> callback) {
+        private void startOperation(Consumer<OperationResult> guardedCallback) {
             long nowMillis = context.environment().clock().getWallTimeMillis();
             OperationResult failure = findFailure(nowMillis);
             if (failure != null) {
-                context.schedule(0, () -> callback.accept(failure));
+                context.schedule(0, () -> guardedCallback.accept(failure));
                 return;
             }
             if (body != null) {
@@ -234,8 +257,15 @@ public final class Publisher {
                     conditional ? rememberReaders(signer.signConditionalRecord(encodedBody)) : signRecord();
             versionListener.accept(record.getHeader().version());
             Consumer<OperationResult> resultCallback =
-                    observer.apply(record).andThen(this::handleResult).andThen(callback);
-            new PublishOperation(context, signer, this, backoff, record, resultCallback).start();
+                    observer.apply(record).andThen(this::handleResult).andThen(guardedCallback);
+            long deadlineMillis = context.getMonotonicMillis() + getRemainingMillis();
+            new PublishOperation(context, signer, this, backoff, record, deadlineMillis, resultCallback).start();
+        }
+
+        private long getRemainingMillis() {
+            return callMillis
+                    + AttemptScheduler.OPERATION_TIMEOUT_MILLIS
+                    - context.environment().clock().getRunningMillis();
         }
 
         private @Nullable OperationResult findFailure(long nowMillis) {
@@ -243,6 +273,12 @@ public final class Publisher {
             reason = reason == null ? findReaderRejection() : reason;
             if (reason != null) {
                 return new OperationResult.Rejected(reason);
+            }
+            if (getRemainingMillis() <= 0) {
+                return context.admission().isOverloaded()
+                        ? new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS)
+                        : new OperationResult.Unavailable(
+                                "the lookup of the service's current readers took the whole timeout");
             }
             return conditional && !isConditionalAllowed(clients)
                     ? new OperationResult.Unavailable("the service's current readers could not be looked up")
@@ -268,6 +304,10 @@ public final class Publisher {
         }
 
         private void handleResult(OperationResult result) {
+            if (conditional && result instanceof OperationResult.Saved saved) {
+                // A save intersects every earlier one, so no replica has shown a missed change of readers.
+                signer.handleObservedRecord(saved.record());
+            }
             if (result.getServedRecord() != null) {
                 savedClients = clients;
                 hasSaved = true;

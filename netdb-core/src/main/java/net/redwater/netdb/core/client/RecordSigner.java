@@ -33,7 +33,7 @@ final class RecordSigner {
     private final long maxVersion;
     private long highestVersion;
 
-    /** The highest version that the replicas have shown, or that was signed with knowledge of their record; 0 if none. */
+    /** The highest version that the replicas have shown, or saved, or that was signed after a lookup; 0 if none. */
     private long knownVersion;
 
     /** The highest version that the delegation of any observed record permits. */
@@ -59,7 +59,7 @@ final class RecordSigner {
                 : 0;
     }
 
-    /** Makes later versions exceed that of {@code record}, which the replicas have shown. */
+    /** Makes later versions exceed that of {@code record}, which the replicas have shown or saved. */
     void handleObservedRecord(SignedRecord record) {
         Delegation delegation = record.getHeader().delegation();
         observedDelegationEnd = Math.max(observedDelegationEnd, delegation == null ? 0 : delegation.getMaxVersion());
@@ -76,9 +76,10 @@ final class RecordSigner {
         Delegation delegation = owner.delegation();
         long version = Math.max(
                 getPreviousVersion() + 1, delegation == null ? nowMillis : delegation.getClockVersion(nowMillis));
-        if (delegation == null && body.length == 0 && Delegation.isDelegatedVersion(version)) {
-            // Within a delegation's range, that key could supersede the master key's withdrawal.
-            version = Math.max(Math.max(version, observedDelegationEnd + 1), Delegation.getRevokingVersion(nowMillis));
+        if (delegation == null && body.length == 0 && owner instanceof ServiceIdentity) {
+            // Without the offset, which would also retire the delegations of the next 2 s.
+            long revokingVersion = Delegation.getRevokingVersion(nowMillis - clockOffsetMillis);
+            version = Math.max(version, Math.max(observedDelegationEnd + 1, revokingVersion));
         }
         version = Math.min(version + (changesReaders ? MAX_CONDITIONAL_VERSION_COUNT : 0), maxVersion);
         // A withdrawal is signed without a lookup.
@@ -105,9 +106,7 @@ final class RecordSigner {
     }
 
     private long getPreviousVersion() {
-        return Math.max(
-                Math.max(highestVersion, knownVersion),
-                versionSlot.getHighestVersion().stamp().version());
+        return Math.max(Math.max(highestVersion, knownVersion), versionSlot.getVersionFloor());
     }
 
     private long getPublishTimeMillis() {

@@ -116,6 +116,11 @@ final class VersionMemory {
             return new SeenVersion(VersionStamp.read(reader), reader.readLong());
         }
 
+        /** Returns the highest version, or else one that has retired delegations, which has no time limit. */
+        long getVersionFloor() {
+            return Math.max(getHighestVersion().stamp().version(), delegations.getMinVersion(slotKey));
+        }
+
         /** Makes {@code record}, which must not be older than the highest version, the durable highest version. */
         void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
             // Both writes start at once, so that concurrent lookups see them and one fsync covers them.

@@ -152,6 +152,38 @@ class DelegationTest {
         assertFound(reader, master, record);
     }
 
+    @Test
+    void withdrawalRetiresADelegationThatNeverPublished() {
+        ServiceIdentity stolen = delegate(DAY_MILLIS);
+        assertThat(network.awaitResult(host.getPublisher(master)::withdraw)).isInstanceOf(OperationResult.Saved.class);
+        ServiceIdentity next = delegate(DAY_MILLIS);
+
+        assertThat(thief.publish(stolen, record)).isEqualTo(SUPERSEDED);
+        assertThat(reader.lookup(master.address())).isEqualTo(new OperationResult.NotFound(true));
+        assertSaved(network.getRouter(23), master, record);
+        assertThat(network.getRouter(19).publish(stolen, record)).isEqualTo(SUPERSEDED);
+        ServiceRecord nextRecord = network.createRecord();
+        assertSaved(host, next, nextRecord);
+        assertFound(reader, master, nextRecord);
+    }
+
+    @Test
+    void masterKeyContinuesAboveAWithdrawalThatTheNetworkHasDeleted() {
+        assertThat(network.awaitResult(host.getPublisher(master)::withdraw)).isInstanceOf(OperationResult.Saved.class);
+        host.crash();
+        network.advanceTime(1000);
+        host.start();
+        network.advanceTime(80 * 60_000);
+        ServiceIdentity stolen = master.delegate(
+                network.getCrypto(),
+                Instant.ofEpochMilli(network.getTimeMillis() - DAY_MILLIS),
+                Instant.ofEpochMilli(network.getTimeMillis() + DAY_MILLIS));
+
+        assertSaved(host, master, record);
+        assertThat(thief.publish(stolen, network.createRecord())).isEqualTo(SUPERSEDED);
+        assertFound(reader, master, record);
+    }
+
     private ServiceIdentity delegate(long validityMillis) {
         Instant now = Instant.ofEpochMilli(network.getTimeMillis());
         return master.delegate(network.getCrypto(), now, now.plusMillis(validityMillis));

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.resilience;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
@@ -32,6 +33,8 @@ class ReaderRestrictionTest {
     /** Makes the floodfills ignore lookups, while stores succeed. */
     private boolean droppingLookups;
 
+    private boolean droppingStores;
+
     private final SimulatedNetwork network = SimulatedNetwork.builder()
             .customizer(new NodeCustomizer() {
                 @Override
@@ -40,7 +43,8 @@ class ReaderRestrictionTest {
                         @Override
                         public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
                             return request -> {
-                                if (type != RequestType.LOOKUP || !droppingLookups) {
+                                if (!(type == RequestType.LOOKUP && droppingLookups)
+                                        && !(type == RequestType.STORE && droppingStores)) {
                                     handler.handleRequest(request);
                                 }
                             };
@@ -166,6 +170,34 @@ class ReaderRestrictionTest {
         assertThat(publish(secondHost, key, restrictTo(0, 1))).isEqualTo(WIDENED);
         droppingLookups = false;
         assertThat(findReaders()).containsExactly(0);
+    }
+
+    @Test
+    void hostWhoseLookupsFailRenewsForAsLongAsItsVersionsAreSaved() {
+        assertPublished(firstHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
+        droppingLookups = true;
+
+        for (int count = 0; count < 70; count++) {
+            assertPublished(firstHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
+        }
+    }
+
+    @Test
+    void publishAndItsLookupShareOneDeadlineAndReportItsCause() {
+        assertPublished(firstHost, master, publicRecord, ReaderPolicy.KEEP_RESTRICTION);
+        droppingLookups = true;
+        droppingStores = true;
+        long startMillis = firstHost.getTimeMillis();
+        List<Long> durations = new ArrayList<>();
+        List<OperationResult> results = new ArrayList<>();
+
+        firstHost.getPublisher(master).publishService(publicRecord, ReaderPolicy.KEEP_RESTRICTION, result -> {
+            durations.add(firstHost.getTimeMillis() - startMillis);
+            results.add(result);
+        });
+        network.advanceTime(20_000);
+        assertThat(results).containsExactly(new OperationResult.Unavailable("too few replicas answered"));
+        assertThat(durations).allMatch(durationMillis -> durationMillis <= 9400);
     }
 
     @Test
