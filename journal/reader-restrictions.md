@@ -67,7 +67,8 @@ and see which of their clients opened it. Stored envelopes must still open, so o
 
 It was signed one above the delegated record, inside that delegation's range, so the delegated key went one higher within 2 s. It now takes the
 first version of the next second's range. Doing so for every withdrawal was rejected: a service that never delegated would return to
-millisecond versions after a pause, below what its clients remember. So it needs a delegated version to be known or shown.
+millisecond versions after a pause, below what its clients remember. So it needed a delegated version to be known or shown.
+That was wrong: see [withdrawal.md](withdrawal.md), which also revises the limit of 32.
 
 ## Secrets in text
 
