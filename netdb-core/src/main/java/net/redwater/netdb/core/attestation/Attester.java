@@ -11,7 +11,7 @@ public final class Attester {
     /** A proxy learns of a new interval a batch and a round trip late, so a higher gain would oscillate. */
     private static final double BACKLOG_GAIN = 0.5;
 
-    /** A congested uplink has less to spare than the fixed rate. */
+    /** A congested uplink or processor has less to spare than the fixed rate. */
     private static final double QUEUE_DELAY_GAIN = 4;
 
     private final Environment environment;

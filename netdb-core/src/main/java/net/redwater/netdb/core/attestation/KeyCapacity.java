@@ -3,14 +3,13 @@ package net.redwater.netdb.core.attestation;
 import java.util.function.DoubleSupplier;
 
 /**
- * The rates that a floodfill devotes to hot keys, each the lower of what its uplink and its processor allow.
+ * The rates that a floodfill devotes to hot keys. Each is the lower of what its uplink allows, and what takes about a tenth of a
+ * small machine's core. A processor shows its limit only once it is saturated, which is too late (O6), so that part is not measured.
  *
  * @param bytesPerSecond the uplink's current rate
- * @param queriesPerSecond the processor's current capacity, in direct lookup queries
  */
-public record KeyCapacity(DoubleSupplier bytesPerSecond, DoubleSupplier queriesPerSecond) {
-    /** Hot keys leave the rest of the processor to relaying, stores and other keys. */
-    private static final double HOT_KEY_PROCESSOR_FRACTION = 1.0 / 3;
+public record KeyCapacity(DoubleSupplier bytesPerSecond) {
+    private static final double MAX_DIRECT_RATE = 150;
 
     /** A reply, and a seventh of a typical record, since one of the replicas that are asked sends it. */
     private static final int DIRECT_ANSWER_WIRE_BYTES = 175;
@@ -23,7 +22,7 @@ public record KeyCapacity(DoubleSupplier bytesPerSecond, DoubleSupplier queriesP
 
     /** Returns the lookups per second above which a key is hot. It leaves room for clients that have yet to learn that. */
     public int getDirectRate() {
-        return (int) getRate(0.25, DIRECT_ANSWER_WIRE_BYTES, 0.5);
+        return (int) getRate(0.25, DIRECT_ANSWER_WIRE_BYTES, MAX_DIRECT_RATE);
     }
 
     /**
@@ -31,22 +30,20 @@ public record KeyCapacity(DoubleSupplier bytesPerSecond, DoubleSupplier queriesP
      * more, because arrivals are random, and a few failed batches multiply them.
      */
     public double getPlannedProxyRate(int recordBytes) {
-        return getRate(0.5, PROOF_WIRE_BYTES + recordBytes, 0.25);
+        return getRate(0.5, PROOF_WIRE_BYTES + recordBytes, MAX_DIRECT_RATE / 2);
     }
 
     /** Returns the answers per second that a proxy admits, over all keys. */
     double getAdmittedProxyRate(int recordBytes) {
-        return getRate(0.7, PROOF_WIRE_BYTES + recordBytes, 1);
+        return getRate(0.7, PROOF_WIRE_BYTES + recordBytes, 4 * MAX_DIRECT_RATE);
     }
 
     /** Returns the attestations per second that a replica divides among proxies, over all keys. */
     double getAttestationRate() {
-        return getRate(0.4, ATTESTATION_WIRE_BYTES, 1);
+        return getRate(0.4, ATTESTATION_WIRE_BYTES, 2 * MAX_DIRECT_RATE);
     }
 
-    private double getRate(double bandwidthFraction, int wireBytes, double processorFraction) {
-        return Math.min(
-                bandwidthFraction * bytesPerSecond.getAsDouble() / wireBytes,
-                processorFraction * HOT_KEY_PROCESSOR_FRACTION * queriesPerSecond.getAsDouble());
+    private double getRate(double bandwidthFraction, int wireBytes, double maxRate) {
+        return Math.min(bandwidthFraction * bytesPerSecond.getAsDouble() / wireBytes, maxRate);
     }
 }

@@ -129,14 +129,14 @@ public final class FloodfillServer implements RequestHandler {
                 directChannel,
                 placement,
                 new RepairCostEstimator(environment, directChannel, loadControl::getBytesPerSecond));
-        KeyCapacity capacity = new KeyCapacity(loadControl::getBytesPerSecond, loadControl::getQueriesPerSecond);
+        KeyCapacity capacity = new KeyCapacity(loadControl::getBytesPerSecond);
         ReferralPolicy referralPolicy = new ReferralPolicy(environment.clock(), loadControl, membership, capacity);
         Attester attester = new Attester(
                 environment,
                 network.parameters().networkId(),
                 identity.signingKeyPair(),
                 capacity,
-                loadControl::getQueueDelayMillis);
+                loadControl::getCongestionMillis);
         return new Replica(
                 store,
                 readinessTracker,

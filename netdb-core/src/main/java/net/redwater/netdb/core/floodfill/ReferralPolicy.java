@@ -95,6 +95,11 @@ final class ReferralPolicy {
                 * proxiedFraction
                 / capacity.getPlannedProxyRate(record == null ? 0 : record.getBytes().length);
         int proxiedPercent = (int) Math.round(100 * proxiedFraction);
-        return new Referral((int) Math.min(Referral.MAX_PROXY_COUNT, Math.ceil(proxyCount)), proxiedPercent);
+        Referral referral =
+                new Referral((int) Math.min(Referral.MAX_PROXY_COUNT, Math.ceil(proxyCount)), proxiedPercent);
+        if (lookupsPerSecond > capacity.getDirectRate() && membership.getTable().size() >= Referral.MIN_TABLE_SIZE) {
+            membership.reportHotKey(routingKey, referral.proxyCount());
+        }
+        return referral;
     }
 }

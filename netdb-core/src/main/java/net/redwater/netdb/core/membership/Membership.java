@@ -9,6 +9,8 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.admission.Enrollment;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
 import net.redwater.netdb.core.membership.maintenance.RosterMaintainer;
 import net.redwater.netdb.core.membership.poll.RosterPoll;
 import net.redwater.netdb.core.membership.poll.RosterRefresher;
@@ -34,6 +36,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.NetworkClock;
@@ -55,6 +58,7 @@ public final class Membership implements MembershipView, RequestHandler {
     private final MembershipStore store;
     private final TableTimeline timeline;
     private final LocalRoster local;
+    private final HotKeyRegistry hotKeyRegistry;
     private final RosterServer server;
     private final Prober prober;
 
@@ -65,6 +69,7 @@ public final class Membership implements MembershipView, RequestHandler {
     private @Nullable ViewState notifiedState;
     private Cancellable expiryTimer = Cancellable.NONE;
     private Cancellable removalTimer = Cancellable.NONE;
+    private HotKeyList hotKeys = HotKeyList.EMPTY;
     private boolean started;
 
     private @Nullable SharedSettings otherSettings;
@@ -93,7 +98,8 @@ public final class Membership implements MembershipView, RequestHandler {
         store = new MembershipStore(context);
         timeline = new TableTimeline(context, this::notifyListeners);
         local = new LocalRoster(context, store, timeline);
-        server = new RosterServer(context, local);
+        hotKeyRegistry = new HotKeyRegistry(context, local);
+        server = new RosterServer(context, local, hotKeyRegistry);
         prober = new Prober(context);
 
         ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, this::reconcileState);
@@ -263,6 +269,16 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public HotKeyList getHotKeys() {
+        return hotKeys;
+    }
+
+    @Override
+    public void reportHotKey(RoutingKey routingKey, int proxyCount) {
+        hotKeyRegistry.reportHotKey(routingKey, proxyCount);
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -276,6 +292,7 @@ public final class Membership implements MembershipView, RequestHandler {
             case GET_MANIFEST -> server.handleManifestRequest(request, reader);
             case GET_PAGE -> server.handlePageRequest(request, reader);
             case PROBE -> handleProbe(request);
+            case HOT_KEY -> hotKeyRegistry.handleNotice(request, reader);
             case GET_GOSSIP ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleGossipRequest(request));
             case GET_ANNOUNCEMENTS ->
@@ -308,6 +325,7 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     private void handlePollResult(RosterPoll.Result result) {
+        hotKeys = hotKeys.applyVotes(result.hotKeyVotes());
         RosterDelta delta = result.delta();
         if (delta != null && !local.isCutOff()) {
             // After a pause the expiry timer may not have run yet, and listeners must see both transitions.

@@ -1,8 +1,10 @@
 package net.redwater.netdb.core.membership;
 
 import java.util.List;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,14 @@ public interface MembershipView {
     default @Nullable Contact findCandidate(long position) {
         return null;
     }
+
+    /** Returns the hot keys on which the latest poll's floodfills agreed. No lookup of this router affects them (R12). */
+    default HotKeyList getHotKeys() {
+        return HotKeyList.EMPTY;
+    }
+
+    /** Reports that this floodfill refers the lookups of {@code routingKey} to {@code proxyCount} proxies (O6). */
+    default void reportHotKey(RoutingKey routingKey, int proxyCount) {}
 
     /** Runs {@code listener} after each change of the tables or of one of the conditions above. */
     void addListener(Runnable listener);

@@ -133,6 +133,11 @@ final class AdmissionController implements Admission {
                 && queuedMillis.getSum(decidedAtMillis) > OVERLOAD_WINDOW_MILLIS * MIN_OVERLOAD_FRACTION;
     }
 
+    double getProcessorDelayMillis() {
+        updateDelays();
+        return pressureDelay.getMillis();
+    }
+
     /** Returns whether the processor has time for one unit of work. */
     boolean admitWork(Stage stage, Priority priority) {
         updateDelays();

@@ -35,7 +35,7 @@ public final class LoadControl implements Admission {
     private final Uplink uplink;
     private final HandshakeQueue handshakes;
     private final Disk disk;
-    private final QueryRateEstimator queryRate;
+
     private final AdmissionController controller;
     private final LeakyBucket recentRefusals;
 
@@ -55,7 +55,7 @@ public final class LoadControl implements Admission {
         uplink = new Uplink(hostEnvironment, bandwidthBytesPerSecond);
         disk = new Disk(hostEnvironment.storage(), hostEnvironment.clock());
         controller = new AdmissionController(hostEnvironment, uplink, disk);
-        queryRate = new QueryRateEstimator(getNowMillis());
+
         recentRefusals = new LeakyBucket(REFUSALS_PER_MILLI, getNowMillis());
 
         redundancyBudget = new RedundancyBudget(
@@ -86,14 +86,14 @@ public final class LoadControl implements Admission {
         return uplink.getQueueDelayMillis(getNowMillis());
     }
 
+    /** Returns the longer of the uplink's queue and the processor's standing delay. */
+    public double getCongestionMillis() {
+        return Math.max(getQueueDelayMillis(), controller.getProcessorDelayMillis());
+    }
+
     /** Returns the bandwidth limit, or the measured rate of a slower uplink. */
     public double getBytesPerSecond() {
         return uplink.getBytesPerMilli() * 1000;
-    }
-
-    /** Returns how many queries a second the processor is estimated to have time for. */
-    public double getQueriesPerSecond() {
-        return queryRate.getQueriesPerSecond(getNowMillis());
     }
 
     public Share getShare(TrafficClass trafficClass) {
@@ -152,12 +152,8 @@ public final class LoadControl implements Admission {
      */
     public boolean submitQuery(Endpoint source, Priority priority, boolean isRelayed, Runnable task) {
         boolean isFloodfillUpkeep = !isRelayed && isFloodfillUpkeep(source, priority);
-        boolean admitted = (controller.admitWork(Stage.TRANSIT, priority) || isFloodfillUpkeep)
+        return (controller.admitWork(Stage.TRANSIT, priority) || isFloodfillUpkeep)
                 && submitTask(source, priority, isFloodfillUpkeep, task);
-        if (admitted) {
-            queryRate.recordQuery(controller.isProcessorSaturated(), getNowMillis());
-        }
-        return admitted;
     }
 
     /** Returns whether a refusal may be sent, and accounts for it. A large overload cannot be refused query by query. */

@@ -20,8 +20,7 @@ class AnswerQueueTest {
     private final InMemoryNetwork network = new InMemoryNetwork(1, new TestRecords("service").crypto);
     private final Environment environment = network.addHost().getEnvironment();
     private final LeakyBucket uplink = new LeakyBucket(1, getNowMillis());
-    private final ProxyBudget budget =
-            new ProxyBudget(environment.clock(), new KeyCapacity(() -> 128_000, () -> 12_000));
+    private final ProxyBudget budget = new ProxyBudget(environment.clock(), new KeyCapacity(() -> 128_000));
     private final AnswerQueue queue = new AnswerQueue(environment, budget, () -> uplink.getLevel(getNowMillis()));
     private final List<Double> uplinkDelaysAtSend = new ArrayList<>();
 

@@ -34,7 +34,7 @@ class AttesterTest {
             host.getEnvironment(),
             NETWORK_ID,
             identity.signingKeyPair(),
-            new KeyCapacity(() -> 128_000, () -> 12_000),
+            new KeyCapacity(() -> 128_000),
             () -> queueDelayMillis);
     private final ProxyQuery query =
             new ProxyQuery(new RoutingKey(1, 2), new byte[ProxyQuery.NONCE_BYTES], VersionStamp.NONE, 100);

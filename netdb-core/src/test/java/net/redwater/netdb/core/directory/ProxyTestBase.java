@@ -70,7 +70,7 @@ abstract class ProxyTestBase {
                 replica.host.getEnvironment(),
                 TestRecords.PARAMETERS.networkId(),
                 replica.identity.signingKeyPair(),
-                new KeyCapacity(() -> 128_000, () -> 12_000),
+                new KeyCapacity(() -> 128_000),
                 () -> 0);
         replica.handlerOverrides.put(RequestType.ATTEST, request -> {
             AttestQuery query = AttestQuery.decode(request.getPayload());

@@ -37,7 +37,7 @@ class HostileMembershipTest {
         Gossip gossip = new Gossip(
                 List.of(),
                 founders.stream()
-                        .map(founder -> new Gossip.DepartureReport(founder.getPosition(), 0))
+                        .map(founder -> new Gossip.DepartureReport(founder.getPosition(), 0, true))
                         .toList());
         List<Endpoint> recipients = new ArrayList<>();
         RequestHandler liar = request -> {

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership;
 import java.util.List;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.poll.Vote;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
@@ -43,7 +44,8 @@ final class LyingVoter implements RequestHandler {
                                         true,
                                         roster.getDigest(),
                                         roster.getPageCount(),
-                                        0)
+                                        0,
+                                        HotKeyList.EMPTY)
                                 .encode(),
                         null);
             case GET_MANIFEST -> request.reply(MembershipMessage.EMPTY_PAYLOAD, roster.getManifest());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.poll.Vote;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
@@ -65,8 +66,16 @@ class MassJoinTest {
                 .getTrustedRoster(
                         cluster.getNetwork().getCrypto(),
                         cluster.getDefinition().founders());
-        byte[] vote =
-                new Vote(Vote.Freshness.FRESH, true, cluster.getWallMillis(), true, roster.getDigest(), 1, 0).encode();
+        byte[] vote = new Vote(
+                        Vote.Freshness.FRESH,
+                        true,
+                        cluster.getWallMillis(),
+                        true,
+                        roster.getDigest(),
+                        1,
+                        0,
+                        HotKeyList.EMPTY)
+                .encode();
         seeds.forEach(
                 seed -> seed.start().overrideHandler(request -> request.reply(vote, null), MembershipMessage.POLL));
 

@@ -18,6 +18,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.maintenance.Gossip;
 import net.redwater.netdb.core.membership.poll.Vote;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
@@ -27,6 +28,7 @@ import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
@@ -87,11 +89,14 @@ class MembershipFormatTest {
                 !flag,
                 new Digest(first, second),
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
-                2);
+                2,
+                new HotKeyList(Map.of((int) first & ~3, (int) second & 3)));
         ProbeReply reply = new ProbeReply(flag, millis, !flag, first, second);
-        Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis)));
+        Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)));
 
         assertThat(Vote.decode(vote.encode())).isEqualTo(vote);
+        // Each hot key adds 4 bytes, and only its length tells a vote from the settings.
+        assertThat((vote.encode().length - SharedSettings.BYTES) % 4).isNotZero();
         assertThat(ProbeReply.decode(reply.encode())).isEqualTo(reply);
         assertThat(Gossip.decode(gossip.encode())).isEqualTo(gossip);
     }

@@ -34,6 +34,22 @@ class MissingLinkTest {
     }
 
     @Test
+    void memberThatAFewCannotReachIsNotProbedByAll() {
+        MembershipRouter member = cluster.getRouter(20);
+        Set<Endpoint> affected = MembershipCluster.getEndpoints(cluster.getRouters(0, 6));
+        cluster.getNetwork()
+                .setFilter(datagram -> !(affected.contains(datagram.source())
+                        && datagram.destination().equals(member.getContact().endpoint())));
+        List<Endpoint> probeSources = new ArrayList<>();
+        member.observeRequests(request -> probeSources.add(request.getSource()), MembershipMessage.PROBE);
+
+        cluster.advanceTime(120_000);
+
+        // About 110 heartbeats, and 5 indirect probes for each of about 12 that fail.
+        assertThat(probeSources).hasSizeLessThan(220);
+    }
+
+    @Test
     void liarsThatClaimToReachADepartedMemberDoNotKeepItListed() {
         byte[] allReachable = new ByteWriter().writeInt(-1).toByteArray();
         cluster.getRouters(10, 16)

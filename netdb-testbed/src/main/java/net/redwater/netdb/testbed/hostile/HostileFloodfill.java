@@ -47,11 +47,7 @@ final class HostileFloodfill {
         forger = new RecordForger(environment, parameters, random, archive);
         // With no bandwidth to spare, it demands the longest interval of every proxy.
         attester = new Attester(
-                environment,
-                parameters.networkId(),
-                identity.signingKeyPair(),
-                new KeyCapacity(() -> 0, () -> 0),
-                () -> 0);
+                environment, parameters.networkId(), identity.signingKeyPair(), new KeyCapacity(() -> 0), () -> 0);
         proxy = new HostileProxy(random);
     }
 

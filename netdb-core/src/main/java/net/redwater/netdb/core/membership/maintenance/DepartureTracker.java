@@ -13,6 +13,7 @@ import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.routing.FloodfillTable;
 
 /** Probes the members that were found or reported silent, until they prove reachable or are due for removal. */
 final class DepartureTracker {
@@ -30,6 +31,9 @@ final class DepartureTracker {
 
     private static final long PROBE_INTERVAL_MILLIS_PER_SUSPECT = 1000;
     private static final long MAX_PROBE_INTERVAL_MILLIS = 40_000;
+    /** Bounds what all floodfills together send to one suspect, which may only be saturated (O4). */
+    private static final int MAX_NETWORK_PROBES_PER_SECOND = 100;
+
     private static final int MAX_PROBES_PER_TICK = 64;
 
     /** A removal needs a probe that was sent in the two ticks from this long before its slot, and so has timed out by then. */
@@ -56,7 +60,10 @@ final class DepartureTracker {
         long nextIndirectProbeMillis = Long.MIN_VALUE;
         int failureCount;
 
-        /** After a second report a missing link is unlikely, so the indirect probe waits until the removal is near. */
+        /**
+         * Whether other floodfills have found it silent too. Only then does a report make every floodfill probe it (O4).
+         * A missing link is then unlikely, so the next indirect probe waits until the removal is near.
+         */
         boolean corroborated;
 
         boolean cleared;
@@ -97,13 +104,26 @@ final class DepartureTracker {
         }
     }
 
-    void handleReport(Gossip.DepartureReport report) {
+    /**
+     * One floodfill's word counts only while this one has failures of its own. A partition is then likely, which must be found without
+     * the delay of indirect probes (R8).
+     */
+    void handleReports(List<Gossip.DepartureReport> reports) {
+        boolean hasOwnFailure =
+                suspects.values().stream().anyMatch(suspect -> suspect.isSilent() && !suspect.corroborated);
+        reports.stream()
+                .filter(report -> report.corroborated() || hasOwnFailure)
+                .forEach(this::handleReport);
+    }
+
+    private void handleReport(Gossip.DepartureReport report) {
+        if (!suspects.containsKey(report.position())) {
+            addSuspect(report.position(), getRemovalSlotMillis(Long.MAX_VALUE));
+        }
         Suspect suspect = suspects.get(report.position());
-        if (suspect == null) {
-            addSuspect(report.position(), Math.min(report.removalMillis(), getRemovalSlotMillis(Long.MAX_VALUE)));
-        } else {
+        if (suspect != null) {
             suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
-            suspect.corroborated = !isUnlinked(report.position());
+            suspect.corroborated |= report.corroborated() && !isUnlinked(report.position());
         }
     }
 
@@ -184,6 +204,14 @@ final class DepartureTracker {
         }
     }
 
+    /** Records that none of the floodfills that were asked reaches a member. */
+    void handleIndirectSilence(long position) {
+        Suspect suspect = suspects.get(position);
+        if (suspect != null) {
+            suspect.corroborated = !isUnlinked(position);
+        }
+    }
+
     void repeatIndirectProbe(long position) {
         Suspect suspect = suspects.get(position);
         if (suspect != null) {
@@ -206,11 +234,18 @@ final class DepartureTracker {
         return suspect != null && suspect.isSilent();
     }
 
-    /** Returns a report for each member that has failed this floodfill's own probes. */
+    int countSilentMembers(FloodfillTable table) {
+        return (int) suspects.values().stream()
+                .filter(suspect -> suspect.isSilent() && table.findFloodfill(suspect.member.getPosition()) != null)
+                .count();
+    }
+
+    /** Returns a report for each member that has failed this floodfill's own probes, unless a link to it is missing. */
     List<Gossip.DepartureReport> getReports() {
         return suspects.values().stream()
-                .filter(Suspect::isSilent)
-                .map(suspect -> new Gossip.DepartureReport(suspect.member.getPosition(), suspect.removalSlotMillis))
+                .filter(suspect -> suspect.isSilent() && !isUnlinked(suspect.member.getPosition()))
+                .map(suspect -> new Gossip.DepartureReport(
+                        suspect.member.getPosition(), suspect.removalSlotMillis, suspect.corroborated))
                 .toList();
     }
 
@@ -234,9 +269,10 @@ final class DepartureTracker {
 
     private long getProbeIntervalMillis(Suspect suspect) {
         long intervalMillis = Math.max(MIN_PROBE_INTERVAL_MILLIS, suspects.size() * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
-        return suspect.failureCount == 1
-                ? SECOND_PROBE_DELAY_MILLIS
-                : Math.min(intervalMillis, MAX_PROBE_INTERVAL_MILLIS);
+        long boundMillis = 1000L * local.getTable().size() / MAX_NETWORK_PROBES_PER_SECOND;
+        return Math.min(
+                MAX_PROBE_INTERVAL_MILLIS,
+                Math.max(boundMillis, suspect.failureCount == 1 ? SECOND_PROBE_DELAY_MILLIS : intervalMillis));
     }
 
     private boolean isRemovalNear(Suspect suspect) {

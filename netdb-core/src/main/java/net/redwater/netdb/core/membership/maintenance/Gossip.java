@@ -13,12 +13,12 @@ import net.redwater.netdb.core.wire.ByteWriter;
  */
 public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
     /** This many IDs and reports together just fit in an attachment. */
-    static final int MAX_ITEM_COUNT = 255;
+    static final int MAX_ITEM_COUNT = 245;
 
     static final Gossip EMPTY = new Gossip(List.of(), List.of());
 
-    /** The member at {@code position} is silent, and should be removed at the wall time {@code removalMillis}. */
-    public record DepartureReport(long position, long removalMillis) {}
+    /** The member at {@code position} is silent, and should be removed at the wall time {@code removalMillis}. It is {@code corroborated} if others find it silent too. */
+    public record DepartureReport(long position, long removalMillis, boolean corroborated) {}
 
     public static Gossip decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
@@ -28,7 +28,7 @@ public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
         }
         List<DepartureReport> departures = new ArrayList<>();
         for (int count = reader.readBoundedU8("departure count", MAX_ITEM_COUNT); count > 0; count--) {
-            departures.add(new DepartureReport(reader.readLong(), Member.readTime(reader)));
+            departures.add(new DepartureReport(reader.readLong(), Member.readTime(reader), reader.readBoolean()));
         }
         reader.requireEnd();
         return new Gossip(memberIds, departures);
@@ -39,7 +39,9 @@ public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
         ByteWriter writer = new ByteWriter().writeU8(memberIds.size());
         memberIds.forEach(writer::writeLong);
         writer.writeU8(departures.size());
-        departures.forEach(report -> writer.writeLong(report.position()).writeLong(report.removalMillis()));
+        departures.forEach(report -> writer.writeLong(report.position())
+                .writeLong(report.removalMillis())
+                .writeBoolean(report.corroborated()));
         return writer.toByteArray();
     }
 
@@ -50,7 +52,7 @@ public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
             checksum += memberId;
         }
         for (DepartureReport report : departures) {
-            checksum += report.position() + report.removalMillis();
+            checksum += report.position() + report.removalMillis() + (report.corroborated() ? 1 : 0);
         }
         return checksum;
     }

@@ -58,7 +58,7 @@ public final class GossipExchange {
         context.fetchAttachment(List.of(peer), payload, Priority.UPKEEP, bytes -> {
             Gossip received = bytes.length == 0 ? null : context.decodeOrNull(() -> Gossip.decode(bytes));
             if (received != null) {
-                received.departures().forEach(departures::handleReport);
+                departures.handleReports(received.departures());
                 fetchAnnouncements(peer, received.memberIds());
             }
         });

@@ -61,6 +61,7 @@ public final class IndirectProber {
                         peer -> peer.getPosition() != context.getOwnPosition()
                                 && !departures.isSuspected(peer.getPosition()));
         if (peers.size() < MIN_CONFIRMATION_COUNT) {
+            positions.forEach(departures::handleIndirectSilence);
             return;
         }
         ByteWriter payload = MembershipMessage.PROBE_INDIRECTLY.createWriter().writeU8(positions.size());
@@ -102,6 +103,9 @@ public final class IndirectProber {
     private void handleVerdicts(long position, List<Integer> masks, int memberBit) {
         long confirmationCount =
                 masks.stream().filter(mask -> (mask & memberBit) != 0).count();
+        if (confirmationCount == 0) {
+            departures.handleIndirectSilence(position);
+        }
         if (confirmationCount < MIN_CONFIRMATION_COUNT) {
             return;
         }

@@ -189,12 +189,8 @@ public final class RosterMaintainer {
         timer = context.schedule(TICK_INTERVAL_MILLIS, this::handleTick);
         sendHeartbeat();
 
-        gossip.setGossip(new Gossip(
-                candidates.getRecentMemberIds(),
-                departures.getReports().stream()
-                        .filter(report -> !departures.isUnlinked(report.position()))
-                        .toList()));
-        int silentCount = countSilentMembers();
+        gossip.setGossip(new Gossip(candidates.getRecentMemberIds(), departures.getReports()));
+        int silentCount = departures.countSilentMembers(local.getTable());
         guard.updateState(local.getTable().size(), silentCount, refresher.isIsolated());
         updateCutOff(silentCount);
         departures.probeSuspects(guard.isOpen());
@@ -238,12 +234,6 @@ public final class RosterMaintainer {
             local.recordContact(firstConsecutiveReplyMillis);
             consecutiveReplyCount = 0;
         }
-    }
-
-    private int countSilentMembers() {
-        return (int) departures.getReports().stream()
-                .filter(report -> local.getTable().findFloodfill(report.position()) != null)
-                .count();
     }
 
     /**

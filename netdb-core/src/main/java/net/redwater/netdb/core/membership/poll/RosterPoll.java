@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.ClockComparison;
@@ -78,6 +79,7 @@ public final class RosterPoll {
             boolean conclusive,
             boolean ownEntryDisputed,
             Availability availability,
+            List<HotKeyList> hotKeyVotes,
             long startMonotonicMillis) {
         /** Returns this result with only the changes that {@code later} has too, or a failure if that poll failed. */
         Result intersectWith(Result later) {
@@ -90,6 +92,7 @@ public final class RosterPoll {
                             conclusive,
                             ownEntryDisputed,
                             availability,
+                            hotKeyVotes,
                             startMonotonicMillis);
         }
     }
@@ -109,6 +112,7 @@ public final class RosterPoll {
     private Cancellable request = Cancellable.NONE;
     private boolean responded;
     private Availability availability = Availability.NONE;
+    private List<HotKeyList> hotKeyVotes = List.of();
 
     public RosterPoll(
             MembershipContext context,
@@ -175,6 +179,7 @@ public final class RosterPoll {
         List<ReceivedVote> freshVotes = votes.stream()
                 .filter(received -> received.vote().freshness() == Vote.Freshness.FRESH)
                 .toList();
+        hotKeyVotes = votes.stream().map(received -> received.vote().hotKeys()).toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();
         // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
         boolean hasEnoughFresh = freshVotes.size() >= (sample.peers().size() <= 5 ? 2 : 3);
@@ -308,6 +313,7 @@ public final class RosterPoll {
                 conclusive,
                 tally.isEntryDisputed(context.getOwnPosition()),
                 availability,
+                hotKeyVotes,
                 startMonotonicMillis));
     }
 }

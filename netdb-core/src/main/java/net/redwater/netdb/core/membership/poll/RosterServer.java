@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership.poll;
 import java.util.Arrays;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
@@ -26,9 +27,11 @@ public final class RosterServer {
 
     private final MembershipContext context;
     private final LocalRoster local;
+    private final HotKeyRegistry hotKeys;
     private final LeakyBucket recentPolls;
 
-    public RosterServer(MembershipContext context, LocalRoster local) {
+    public RosterServer(MembershipContext context, LocalRoster local, HotKeyRegistry hotKeys) {
+        this.hotKeys = hotKeys;
         this.context = context;
         this.local = local;
         recentPolls = new LeakyBucket(MAX_POLLS_PER_MILLISECOND, context.getMonotonicMillis());
@@ -62,7 +65,8 @@ public final class RosterServer {
                 context.clock().isSystemClockVerified(),
                 roster.getDigest(),
                 roster.getPageCount(),
-                baseIndex);
+                baseIndex,
+                hotKeys.getList());
         request.reply(
                 vote.encode(), base == null ? null : encodeDelta(context.cache().getDelta(base, roster)));
     }

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership.poll;
 
 import java.util.List;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
@@ -27,7 +28,8 @@ public record Vote(
         boolean clockVerified,
         Digest rosterDigest,
         int pageCount,
-        int baseIndex)
+        int baseIndex,
+        HotKeyList hotKeys)
         implements PeerTime {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
@@ -48,7 +50,8 @@ public record Vote(
                 reader.readBoolean(),
                 Digest.read(reader),
                 reader.readU16(),
-                reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1));
+                reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
+                HotKeyList.read(reader));
         reader.requireEnd();
         if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
             throw new MalformedMessageException(
@@ -65,14 +68,14 @@ public record Vote(
     }
 
     public byte[] encode() {
-        return rosterDigest
+        ByteWriter writer = rosterDigest
                 .write(new ByteWriter()
                         .writeU8(FRESHNESS_VALUES.indexOf(freshness))
                         .writeBoolean(overloaded)
                         .writeLong(wallMillis)
                         .writeBoolean(clockVerified))
                 .writeU16(pageCount)
-                .writeU8(baseIndex)
-                .toByteArray();
+                .writeU8(baseIndex);
+        return hotKeys.write(writer).toByteArray();
     }
 }

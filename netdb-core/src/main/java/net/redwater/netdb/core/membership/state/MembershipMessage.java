@@ -15,7 +15,8 @@ public enum MembershipMessage {
     GET_ANNOUNCEMENTS,
     ANNOUNCE,
     PROBE_INDIRECTLY,
-    GET_DELTA;
+    GET_DELTA,
+    HOT_KEY;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 
