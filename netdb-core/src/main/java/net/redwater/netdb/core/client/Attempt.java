@@ -8,7 +8,7 @@ import net.redwater.netdb.core.tunnel.Tunnel;
 /**
  * One request of an operation, through one tunnel. {@code index} counts from 0; the times are monotonic.
  *
- * @param hedge whether the previous attempt is late, with no sign that its tunnel has failed
+ * @param hedge whether the previous attempt is still in flight and late, with no sign that its tunnel has failed
  */
 record Attempt(int index, Tunnel tunnel, long startMillis, long deadlineMillis, boolean hedge) {
     /** The first hop knows the origin's address, so it must not also receive the key as a replica (R11). */

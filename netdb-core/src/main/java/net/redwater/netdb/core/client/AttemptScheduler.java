@@ -1,65 +1,43 @@
 package net.redwater.netdb.core.client;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import net.redwater.netdb.core.client.HedgeBudget.Evidence;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.overload.OperationQueue;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
-import net.redwater.netdb.core.overload.RedundancyBudget;
-import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one owner of end-to-end retries (O1): decides when, and through which tunnel, an operation sends each attempt.
- *
- * <p>The first attempt is essential. A further one follows an insufficient response (a retry) or a missing one (a hedge), and
- * is paid from the identity's {@link RedundancyBudget}. See journal/client-state-machines.md.
+ * Decides when, and through which tunnel, an operation sends each attempt. The next one follows only when the latest has been
+ * answered, refused or is overdue (O1), and has a permit from the {@link AttemptQueue} (O3). The one exception is a hedge, which
+ * the {@link HedgeBudget} limits. Only the operation's result or its deadline ends it.
  */
 final class AttemptScheduler {
     /** When an operation finishes with the replies so far. This leaves time to save a version within the 10 s limit. */
     static final long OPERATION_TIMEOUT_MILLIS = 9300;
 
-    private static final long NEVER = Long.MAX_VALUE;
-
-    /** How often an attempt that is due asks again for a table, a tunnel or tokens. */
+    /** How often an operation that holds a permit asks again for a table or a tunnel. */
     private static final long POLL_INTERVAL_MILLIS = 100;
 
-    /** While tunnels lose requests, the time between attempts on a tunnel that the operation has used, and on a new one. */
+    /** The time between hedges on tunnels that the operation has used, while they lose requests. */
     private static final long REPEAT_INTERVAL_MILLIS = 400;
-
-    private static final long NEW_TUNNEL_INTERVAL_MILLIS = 50;
 
     /** The three links of a tunnel, then a query and a pull. */
     private static final int ROUND_TRIP_LINK_COUNT = 5;
 
-    private static final int OVERLOAD_HEDGE_FACTOR = 2;
-
-    /** An operation with fewer attempts, and none for this long, may use the whole budget, and needs none after an overload. */
-    private static final int MAX_STALLED_ATTEMPT_COUNT = 5;
-
-    private static final long STALL_MILLIS = 1500;
-
-    /** So may any operation this close to its deadline, because replicas may have recovered meanwhile. */
-    private static final long LAST_ATTEMPT_MILLIS = 2500;
-
-    /** A publisher's backoff outlasts its operations, but a refusal says nothing about the next tunnel. */
+    /** Bounds the wait after a refusal. It may be a lie, and a publisher's backoff outlasts its operations. */
     private static final long MAX_REFUSAL_BACKOFF_MILLIS = 1000;
-
-    /** In an overloaded network an older operation sends no further attempt, which would displace a new operation's first. */
-    private static final long MAX_OVERLOAD_RETRY_AGE_MILLIS = 1500;
-
-    private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
-
-    /** A hostile replica must not be able to postpone the next attempt for long. */
-    private static final long MAX_RETRY_AFTER_MILLIS = 2000;
 
     /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
     interface Operation {
-        RoutingKey getRoutingKey();
-
         /** Returns whether the floodfill table is recent enough for an attempt (R8). */
         boolean isTableUsable();
 
@@ -73,69 +51,75 @@ final class AttemptScheduler {
         /** Returns whether {@code response} has brought the operation closer to its result. */
         boolean handleResponse(Attempt attempt, Response response);
 
-        /** Returns the result to end with, unless the budget has slack, if the replicas are overloaded. */
+        /** Returns the replicas' {@code retry_after}, if more of them are busy than may be hostile. */
         Optional<OperationResult.Busy> findOverloadResult();
 
         void handleTimeout();
-
-        void finish(OperationResult result);
     }
 
-    /** The constants of one kind of operation. {@code attemptDatagramCount} is what all routers send for one attempt. */
-    record Settings(int attemptDatagramCount, Priority firstPriority, Backoff backoff) {}
+    /** What distinguishes the kinds of operation. {@code firstPriority} is that of the first attempt. */
+    record Settings(AttemptQueue.Rank rank, Priority firstPriority, Backoff backoff) {}
 
-    /** Why the next attempt will be sent. */
     private enum State {
-        /** None has been sent. */
-        STARTING,
-        /** The latest has no response, and is hedged at {@code dueMillis}. */
+        AWAITING_PERMIT,
+        /** It holds a permit, but lacks a table or a tunnel. */
+        AWAITING_TUNNEL,
+        /** The latest attempt is in flight, and may be hedged from {@code dueMillis} on. */
         AWAITING_RESPONSE,
-        /** A response has made progress, so the next attempt is likely to complete the operation. */
-        CONTINUING,
-        /** The latest has failed. */
+        /** Until {@code dueMillis}. After a refusal it keeps its permit meanwhile, so refusals slow even the smallest window. */
         BACKING_OFF,
-        /** The replicas are overloaded, and the next attempt is paid for already. */
-        BACKING_OFF_PREPAID,
         STOPPED
     }
 
     private final ClientContext context;
     private final Operation operation;
     private final Settings settings;
+    private final AttemptQueue.Ticket ticket;
     private final SentAttempts attempts;
-    private State state = State.STARTING;
-    private Cancellable demand = Cancellable.NONE;
-    private Cancellable timer = Cancellable.NONE;
-    private long dueMillis = Long.MIN_VALUE;
+    private final DeadlineTimer timer;
+
+    private State state = State.AWAITING_PERMIT;
+
+    /** Null before the first permit, because the builds of a service's tunnels are much of a publish's cost. */
+    private @Nullable Cancellable demand;
+
+    private long dueMillis;
     private long deadlineMillis;
 
-    /** Whether a relay, a replica or this router's own admission has refused an attempt, or is known to be overloaded. */
+    /** Whether an attempt was refused, so that overload is the likely cause of any silence. */
     private boolean refused;
 
-    AttemptScheduler(ClientContext context, Operation operation, Settings settings) {
+    /** {@code ticket} may already hold the first permit. */
+    AttemptScheduler(ClientContext context, Operation operation, Settings settings, AttemptQueue.Ticket ticket) {
         this.context = context;
         this.operation = operation;
         this.settings = settings;
+        this.ticket = ticket;
         attempts = new SentAttempts(context.tunnels(), context.membership());
+        timer = new DeadlineTimer(context.environment(), this::advanceState);
     }
 
     void start(long deadlineMillis) {
         this.deadlineMillis = deadlineMillis;
-        refused = context.operationQueue().isNetworkOverloaded();
-        demand = context.tunnels().addDemand(this::handlePoolChange);
-        advanceState();
+        context.hedgeBudget().recordOperation();
+        awaitPermit(settings.rank());
     }
 
     void stop() {
-        state = State.STOPPED;
-        timer.cancel();
-        attempts.cancelRequests();
-        demand.cancel();
+        if (state != State.STOPPED) {
+            state = State.STOPPED;
+            timer.cancel();
+            attempts.cancelRequests();
+            ticket.release();
+            Objects.requireNonNullElse(demand, Cancellable.NONE).cancel();
+        }
     }
 
-    /** Sends the next attempt without the remaining delay, because the operation has made progress by itself. */
+    /** Ends a backoff, because the operation has made progress by itself. */
     void retryNow() {
-        scheduleAttempt(State.CONTINUING, 0);
+        if (state == State.BACKING_OFF) {
+            backOff(0);
+        }
     }
 
     /** Returns whether responses have come through two tunnels, so that no single last relay has chosen the replies (R6). */
@@ -150,224 +134,191 @@ final class AttemptScheduler {
 
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
-        if (isOverloadSuspected()) {
-            return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
-        }
-        String message;
-        if (context.membership().isIsolated()) {
-            message = "this router cannot reach most floodfills";
-        } else if (attempts.countRespondingTunnels() > 0) {
-            message = "too few replicas answered";
-        } else if (!context.membership().isReady()) {
-            message = "this router has no current floodfill table";
-        } else {
-            message = attempts.getCount() == 0 ? "no tunnel could be built" : "no tunnel delivered a response";
-        }
-        return new OperationResult.Unavailable(message);
+        return TimeoutCause.describeTimeout(
+                context, ticket.hasWaited(), attempts.getCount(), attempts.countRespondingTunnels());
     }
 
-    private boolean isOverloadSuspected() {
-        return refused
-                || context.admission().isOverloaded()
-                || context.refusals().hasRecentRefusal();
+    private void advanceState() {
+        long nowMillis = context.getMonotonicMillis();
+        if (state != State.STOPPED && nowMillis >= deadlineMillis) {
+            operation.handleTimeout();
+            return;
+        }
+        switch (state) {
+            case AWAITING_TUNNEL -> {
+                Tunnel tunnel = selectTunnel(nowMillis >= attempts.getLossMillis() && !refused);
+                if (tunnel == null) {
+                    setTimer(nowMillis + POLL_INTERVAL_MILLIS);
+                } else {
+                    sendAttempt(tunnel, false);
+                }
+            }
+            case AWAITING_RESPONSE -> {
+                if (nowMillis >= attempts.getOverdueMillis()) {
+                    retryAttempt(settings.rank());
+                } else if (!tryHedge(nowMillis)) {
+                    setResponseTimer(nowMillis);
+                }
+            }
+            case BACKING_OFF -> {
+                if (nowMillis >= dueMillis) {
+                    retryAttempt(settings.rank());
+                } else {
+                    setTimer(dueMillis);
+                }
+            }
+            case AWAITING_PERMIT -> setTimer(deadlineMillis);
+            case STOPPED -> {}
+        }
     }
 
-    /** The pool withdraws a broken tunnel long before a response is overdue. */
-    private void handlePoolChange() {
-        if (state == State.AWAITING_RESPONSE && attempts.isLatestWithdrawn()) {
-            state = State.BACKING_OFF;
-            dueMillis = context.getMonotonicMillis();
+    private void retryAttempt(AttemptQueue.Rank rank) {
+        ticket.release();
+        awaitPermit(Collections.min(List.of(rank, settings.rank())));
+    }
+
+    private void awaitPermit(AttemptQueue.Rank rank) {
+        state = State.AWAITING_PERMIT;
+        ticket.acquirePermit(rank, this::handlePermit);
+        if (state == State.AWAITING_PERMIT) {
+            setTimer(deadlineMillis);
+        }
+    }
+
+    private void handlePermit() {
+        state = State.AWAITING_TUNNEL;
+        if (demand == null) {
+            demand = context.tunnels().addDemand(this::advanceState);
         }
         advanceState();
     }
 
-    private void handleResponse(Attempt attempt, Response response) {
-        if (response.relayBusy()) {
-            context.refusals().recordRelayRefusal(attempt);
-            refused = true;
-            backOff(attempt, MAX_REFUSAL_BACKOFF_MILLIS);
-            return;
-        }
-        boolean progressed = operation.handleResponse(attempt, response);
-        if (state == State.STOPPED) {
-
-            context.budget().recordSuccess(settings.attemptDatagramCount());
-            // The attempt that completes an operation is its essential work.
-            context.budget().refund(attempts.getPaidDatagramCount(attempt));
-            return;
-        }
-        // Overloaded replicas omit most refusals, and those that may be hostile cannot prevent a quorum by themselves.
-        if (!response.refusals().isEmpty()) {
-            context.refusals().recordReplicaRefusal(attempt, operation.getRoutingKey());
-            refused = true;
-            if (isYieldingToOverload()) {
-                // Another tunnel leads to the same replicas.
-                operation.finish(describeTimeout());
-                return;
-            }
-        }
-        Optional<OperationResult.Busy> overloadResult = operation.findOverloadResult();
-        if (overloadResult.isPresent()) {
-
-            handleOverload(overloadResult.get());
-        } else if (progressed) {
-            scheduleAttempt(State.CONTINUING, 0);
-        } else {
-            backOff(attempt, Long.MAX_VALUE);
-        }
-    }
-
-    /** Decides at once, so that a BUSY result is not late. */
-    private void handleOverload(OperationResult.Busy result) {
-        if (state == State.BACKING_OFF_PREPAID) {
-            return;
-        }
-        if (context.budget().tryAcquireFromSlack(settings.attemptDatagramCount())) {
-            scheduleAttempt(
-                    State.BACKING_OFF_PREPAID,
-                    Math.max(
-                            settings.backoff().generateDelayMillis(),
-                            Math.min(result.retryAfterMillis(), MAX_RETRY_AFTER_MILLIS)));
-        } else {
-            operation.finish(result);
-        }
-    }
-
-    /** Only upkeep persists in an overloaded network. */
-    private boolean isYieldingToOverload() {
-        return settings.firstPriority() != Priority.UPKEEP
-                && context.operationQueue().isShedding();
-    }
-
-    /** The failure of an attempt that has been hedged changes nothing. */
-    private void backOff(Attempt failedAttempt, long maxDelayMillis) {
-        if (state == State.AWAITING_RESPONSE && attempts.isLatest(failedAttempt)) {
-            scheduleAttempt(
-                    State.BACKING_OFF,
-                    Math.min(maxDelayMillis, settings.backoff().generateDelayMillis()));
-        }
-    }
-
-    private void scheduleAttempt(State newState, long delayMillis) {
-        if (state != State.STOPPED) {
-            state = newState;
-            dueMillis = context.getMonotonicMillis() + delayMillis;
-            setTimer(dueMillis);
-        }
-    }
-
-    private void advanceState() {
-        if (state == State.STOPPED) {
-            return;
-        }
-        long nowMillis = context.getMonotonicMillis();
-        long ageMillis = nowMillis - deadlineMillis + OPERATION_TIMEOUT_MILLIS;
-        if (nowMillis >= deadlineMillis
-                || (nowMillis >= getDueMillis()
-                        && ageMillis > MAX_OVERLOAD_RETRY_AGE_MILLIS
-                        && isYieldingToOverload())) {
-            operation.handleTimeout();
-        } else if (nowMillis < getDueMillis() || trySendAttempt(nowMillis)) {
-            setTimer(getDueMillis());
-        } else if (refused && context.admission().isOverloaded()) {
-            // Admission is random, so polling it would soon admit every retry.
-            setTimer(nowMillis + settings.backoff().generateDelayMillis());
-        } else {
-            setTimer(nowMillis + POLL_INTERVAL_MILLIS);
-        }
-    }
-
-    private void setTimer(long atMillis) {
-        if (state == State.STOPPED) {
-            return;
-        }
-        timer.cancel();
-        timer = context.schedule(Math.min(atMillis, deadlineMillis) - context.getMonotonicMillis(), this::advanceState);
-    }
-
-    /** On slow links only 4 to 7 sequential attempts fit before the deadline, so after a loss they overlap. */
-    private long getDueMillis() {
-        long lossMillis = getLossMillis();
-        if (lossMillis >= dueMillis) {
-            return dueMillis;
-        }
-        long intervalMillis =
-                attempts.findUnusedTunnels().isEmpty() ? REPEAT_INTERVAL_MILLIS : NEW_TUNNEL_INTERVAL_MILLIS;
-        return Math.min(dueMillis, Math.max(lossMillis, attempts.getLatestStartMillis() + intervalMillis));
-    }
-
-    /** Returns when a tunnel will have lost a request. After a refusal, overload is the more likely cause. */
-    private long getLossMillis() {
-        return state == State.AWAITING_RESPONSE && !refused ? attempts.getOverdueMillis() : NEVER;
-    }
-
-    private boolean trySendAttempt(long nowMillis) {
-        boolean lost = nowMillis >= getLossMillis();
-        Tunnel tunnel = operation.isTableUsable() ? attempts.selectTunnel(lost) : null;
-        if (tunnel == null) {
+    private boolean tryHedge(long nowMillis) {
+        boolean lost = nowMillis >= attempts.getLossMillis();
+        boolean withdrawn = attempts.isLatestWithdrawn();
+        boolean isDue = lost || withdrawn || nowMillis >= dueMillis;
+        if (!isDue || refused || !hasSlack(lost)) {
             return false;
         }
-        boolean essential = isEssential(tunnel);
-        if (state != State.STARTING && !context.admission().mayStart(Priority.RETRY)) {
-            refused = true;
+        Tunnel tunnel = selectTunnel(lost);
+        if (tunnel == null || (lost && attempts.hasUsed(tunnel) && nowMillis < getRepeatMillis())) {
             return false;
         }
-        if (!essential && !tryPayAttempt(tunnel, lost)) {
-
+        Evidence evidence =
+                !lost ? Evidence.DELAY : attempts.hasUsed(tunnel) ? Evidence.LOSS : Evidence.LOSS_AND_NEW_TUNNEL;
+        if (!context.hedgeBudget().tryAcquireToken(evidence)) {
             return false;
         }
-        Priority priority = state == State.STARTING ? settings.firstPriority() : Priority.RETRY;
-        boolean hedge = state == State.AWAITING_RESPONSE && !lost;
-        Attempt attempt = new Attempt(attempts.getCount(), tunnel, nowMillis, deadlineMillis, hedge);
-        attempts.addAttempt(attempt, essential ? 0 : settings.attemptDatagramCount());
-        Request request = operation.createRequest(attempt);
-        if (request == null) {
-            state = State.BACKING_OFF;
-            dueMillis = nowMillis + settings.backoff().generateDelayMillis();
-        } else {
-            state = State.AWAITING_RESPONSE;
-            dueMillis = nowMillis + getHedgeDelayMillis(attempt, request);
-            attempts.sendRequest(
-                    attempt, request.withPriority(priority), response -> handleResponse(attempt, response));
-        }
+        sendAttempt(tunnel, !lost && !withdrawn);
         return true;
     }
 
-    /** In an overloaded network a late response is queued and not lost, and a hedge would only lengthen the queues. */
-    private long getHedgeDelayMillis(Attempt attempt, Request request) {
-        long delayMillis = attempts.getRoundTripMillis(attempt.tunnel())
-                + operation.getFanOutMillis(attempt, request)
+    /** After a loss only this router's own queues count, or a relay that loses some attempts and refuses others could prevent hedges. */
+    private boolean hasSlack(boolean lost) {
+        return lost
+                ? context.admission().mayStart(Priority.OPTIONAL)
+                : context.lane().hasSlack();
+    }
+
+    private long getRepeatMillis() {
+        return attempts.getLatestStartMillis() + REPEAT_INTERVAL_MILLIS;
+    }
+
+    /** Waits until the latest attempt is overdue, or until the next time at which a hedge becomes due. */
+    private void setResponseTimer(long nowMillis) {
+        long atMillis = attempts.getOverdueMillis();
+        for (long hedgeMillis : new long[] {dueMillis, Math.max(attempts.getLossMillis(), getRepeatMillis())}) {
+            atMillis = hedgeMillis > nowMillis ? Math.min(atMillis, hedgeMillis) : atMillis;
+        }
+        setTimer(atMillis);
+    }
+
+    private @Nullable Tunnel selectTunnel(boolean includesWithheld) {
+        return operation.isTableUsable() ? attempts.selectTunnel(includesWithheld) : null;
+    }
+
+    private void sendAttempt(Tunnel tunnel, boolean hedge) {
+        Attempt attempt = new Attempt(attempts.getCount(), tunnel, context.getMonotonicMillis(), deadlineMillis, hedge);
+        attempts.addAttempt(attempt);
+        Request request = operation.createRequest(attempt);
+        if (request == null) {
+            ticket.release();
+            backOff(settings.backoff().generateDelayMillis());
+            return;
+        }
+        boolean isUrgent = attempt.index() == 0 || settings.rank() == AttemptQueue.Rank.RENEWAL;
+        long roundTripMillis = attempts.getRoundTripMillis(tunnel)
                 + context.environment().scheduler().estimateQueueingMillis(ROUND_TRIP_LINK_COUNT);
-        OperationQueue queue = context.operationQueue();
-        return queue.isNetworkOverloaded() && queue.isSurging() ? OVERLOAD_HEDGE_FACTOR * delayMillis : delayMillis;
+        state = State.AWAITING_RESPONSE;
+        dueMillis = attempt.startMillis() + roundTripMillis + operation.getFanOutMillis(attempt, request);
+        attempts.sendRequest(
+                attempt,
+                request.withPriority(isUrgent ? settings.firstPriority() : Priority.RETRY),
+                roundTripMillis,
+                response -> handleResponse(attempt, response));
+        setResponseTimer(attempt.startMillis());
     }
 
-    /**
-     * Essential work is one attempt to a quorum. That may take a second tunnel if the first has failed, or a request to the
-     * replicas that the first did not ask, so operations that fail cannot leave those that would succeed without tokens.
-     */
-    private boolean isEssential(Tunnel tunnel) {
-        return state == State.STARTING
-                || (state == State.CONTINUING && !refused)
-                || (!attempts.hasUsed(tunnel) && attempts.areAllWithdrawn());
+    private void handleResponse(Attempt attempt, Response response) {
+        if (response.relayBusy()) {
+            recordRefusal(attempt);
+            backOffAfterRefusal(attempt, 0);
+            return;
+        }
+        if (attempts.isPreviousPending(attempt)) {
+            context.hedgeBudget().refundToken();
+        }
+        ticket.recordResponse();
+        boolean progressed = operation.handleResponse(attempt, response);
+        if (state == State.STOPPED) {
+            return;
+        }
+        Optional<OperationResult.Busy> overloadResult = operation.findOverloadResult();
+        // Overloaded replicas omit most refusals, so one in a response without a quorum stands for more.
+        boolean busy =
+                overloadResult.isPresent() || response.refusals().stream().anyMatch(refusal -> !refusal.hotKey());
+        if (busy) {
+            recordRefusal(attempt);
+        }
+        if (!isAwaited(attempt)) {
+            return;
+        }
+        if (progressed && overloadResult.isEmpty()) {
+            retryAttempt(AttemptQueue.Rank.CONTINUATION);
+        } else if (busy) {
+            backOffAfterRefusal(
+                    attempt,
+                    overloadResult.map(OperationResult.Busy::retryAfterMillis).orElse(0L));
+        } else {
+            ticket.release();
+            backOff(settings.backoff().generateDelayMillis());
+        }
     }
 
-    /** Half of the budget is kept for attempts after progress, and for new tunnels until two have reached the replicas. */
-    private boolean tryPayAttempt(Tunnel tunnel, boolean lost) {
-        boolean failed = state == State.BACKING_OFF || lost;
-        // An overload empties the budget, and the first operations after it must still survive a loss.
-        boolean stalled = (attempts.getCount() < MAX_STALLED_ATTEMPT_COUNT
-                        || deadlineMillis - context.getMonotonicMillis() < LAST_ATTEMPT_MILLIS)
-                && context.getMonotonicMillis() - attempts.getLatestStartMillis() >= STALL_MILLIS;
-        if (stalled && isOverloadSuspected() && !context.operationQueue().isSurging()) {
-            return true;
+    private void recordRefusal(Attempt attempt) {
+        refused = true;
+        ticket.recordRefusal(attempt.startMillis());
+    }
+
+    private void backOffAfterRefusal(Attempt attempt, long retryAfterMillis) {
+        if (isAwaited(attempt)) {
+            long backoffMillis = settings.backoff().generateDelayMillis(MAX_REFUSAL_BACKOFF_MILLIS);
+            backOff(Math.max(backoffMillis, Math.min(retryAfterMillis, MAX_REFUSAL_BACKOFF_MILLIS)));
         }
-        if (state == State.CONTINUING
-                || stalled
-                || (failed && !attempts.hasUsed(tunnel) && !hasSecondTunnelResponded())) {
-            return context.budget().tryAcquire(settings.attemptDatagramCount());
-        }
-        return state == State.BACKING_OFF_PREPAID
-                || context.budget().tryAcquireFromSlack(settings.attemptDatagramCount());
+    }
+
+    /** The outcome of an attempt that has been hedged or was overdue causes no further one. */
+    private boolean isAwaited(Attempt attempt) {
+        return state == State.AWAITING_RESPONSE && attempts.isLatest(attempt);
+    }
+
+    private void backOff(long delayMillis) {
+        state = State.BACKING_OFF;
+        dueMillis = context.getMonotonicMillis() + delayMillis;
+        setTimer(dueMillis);
+    }
+
+    private void setTimer(long atMillis) {
+        timer.setDeadline(Math.min(atMillis, deadlineMillis));
     }
 }

@@ -2,9 +2,7 @@ package net.redwater.netdb.core.client;
 
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.Admission;
-import net.redwater.netdb.core.overload.OperationQueue;
-import net.redwater.netdb.core.overload.RedundancyBudget;
-import net.redwater.netdb.core.overload.SerialLimit;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordValidator;
@@ -23,10 +21,8 @@ record ClientContext(
         RecordValidator validator,
         TunnelPool tunnels,
         Admission admission,
-        SerialLimit publishLimit,
-        OperationQueue operationQueue,
-        RefusalHistory refusals,
-        RedundancyBudget budget,
+        AttemptQueue.Lane lane,
+        HedgeBudget hedgeBudget,
         WorkBudget workBudget,
         HotKeys hotKeys,
         RetainedRecords retainedRecords) {

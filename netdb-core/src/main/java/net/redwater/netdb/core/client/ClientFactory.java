@@ -7,9 +7,7 @@ import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.Admission;
-import net.redwater.netdb.core.overload.OperationQueue;
-import net.redwater.netdb.core.overload.RedundancyBudget;
-import net.redwater.netdb.core.overload.SerialLimit;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -21,17 +19,13 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 
 /** Creates the clients and publishers of one router. */
 public final class ClientFactory {
-    /** An identity's redundancy budget: 38 attempts of a lookup, and one more every 1.7 s without any success (O1). */
-    private static final double BURST_DATAGRAM_COUNT = 760;
-
-    private static final double IDLE_DATAGRAMS_PER_SECOND = 12;
 
     private final Environment environment;
     private final NetworkDefinition network;
     private final RouterIdentity routerIdentity;
     private final MembershipView membership;
     private final Admission admission;
-    private final SerialLimit publishLimit;
+    private final AttemptQueue attemptQueue;
     private final RecordValidator validator;
     private final VersionMemory versionMemory;
     private final RestrictionMemory restrictionMemory;
@@ -43,7 +37,7 @@ public final class ClientFactory {
             MembershipView membership,
             Admission admission) {
         this.admission = admission;
-        publishLimit = new SerialLimit(admission);
+        attemptQueue = new AttemptQueue(environment, admission);
         this.environment = environment;
         this.network = network;
         this.routerIdentity = routerIdentity;
@@ -98,7 +92,7 @@ public final class ClientFactory {
     }
 
     private ClientContext createContext(TunnelPool tunnels) {
-        OperationQueue operationQueue = new OperationQueue(environment, admission);
+
         return new ClientContext(
                 environment,
                 network,
@@ -106,10 +100,8 @@ public final class ClientFactory {
                 validator,
                 tunnels,
                 admission,
-                publishLimit,
-                operationQueue,
-                new RefusalHistory(environment.clock(), admission, tunnels, operationQueue),
-                new RedundancyBudget(environment.clock(), BURST_DATAGRAM_COUNT, IDLE_DATAGRAMS_PER_SECOND),
+                attemptQueue.createLane(),
+                new HedgeBudget(environment.clock()),
                 new WorkBudget(environment.clock()),
                 new HotKeys(environment),
                 new RetainedRecords());

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.function.Consumer;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -13,6 +14,7 @@ public final class DirectoryClient {
     private final Consumer<SignedRecord> recordObserver;
     private final OperationTracker operations;
     private final OperationGuard guard;
+    private final SharedLookups lookups;
 
     DirectoryClient(ClientContext context, VersionMemory versionMemory, byte[] identitySecret) {
         this(context, versionMemory, identitySecret, record -> {});
@@ -30,25 +32,31 @@ public final class DirectoryClient {
         this.identitySecret = identitySecret;
         operations = new OperationTracker(context);
         guard = new OperationGuard(context.environment(), context.membership());
+        lookups = new SharedLookups(context, this::startGuardedLookup);
     }
 
     /** Asks the replicas of {@code target}; nothing is cached (R10). {@code callback} runs once, within 10 s, unless the lookup is cancelled, which frees its capacity at once. */
     public Cancellable lookup(LookupTarget target, Consumer<OperationResult> callback) {
-        return operations.startLookup(
-                callback,
-                (waitMillis, trackedCallback) -> guard.runLookup(
-                        waitMillis,
-                        (totalWaitMillis, guardedCallback) -> startLookup(target, totalWaitMillis, guardedCallback),
-                        trackedCallback));
+        return operations.startCall(callback, trackedCallback -> lookups.addCall(target, trackedCallback));
     }
 
-    private Cancellable startLookup(LookupTarget target, long waitMillis, Consumer<OperationResult> callback) {
+    private Cancellable startGuardedLookup(
+            LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
+        return guard.runLookup(
+                waitMillis,
+                (totalWaitMillis, guardedCallback) -> startLookup(target, ticket, totalWaitMillis, guardedCallback),
+                callback);
+    }
+
+    private Cancellable startLookup(
+            LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
         VersionMemory.Slot versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
         ResultTimeCheck timeCheck = new ResultTimeCheck(context, target.getKey(), versionSlot);
         LookupOperation operation = new LookupOperation(
                 context,
                 target,
                 versionSlot,
+                ticket,
                 context.getMonotonicMillis() - waitMillis,
                 recordObserver,
                 result -> callback.accept(timeCheck.checkResult(result)));

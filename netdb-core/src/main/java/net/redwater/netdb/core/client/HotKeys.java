@@ -26,6 +26,9 @@ final class HotKeys {
     /** A last relay can forge refusals, to recognize the identity's next lookup of the key by its route. */
     private static final long ASSUMED_RETENTION_MILLIS = 30_000;
 
+    /** The list is up to a poll's interval old, in which a crowd may have grown. */
+    private static final int LISTED_GROWTH_FACTOR = 2;
+
     /** As many as a client's pool has tunnels. */
     private static final int MAX_ROUTE_COUNT = 4;
 
@@ -55,7 +58,7 @@ final class HotKeys {
         /** By the relays of the tunnel, so that a closed tunnel is not retained. */
         final Map<List<RecordKey>, Route> routes = new BoundedMap<>(MAX_ROUTE_COUNT);
 
-        Referral referral = ASSUMED_REFERRAL;
+        Referral referral = Referral.NONE;
         long expiryMillis;
         int answerCount = 1;
     }
@@ -83,20 +86,23 @@ final class HotKeys {
         return entry == null ? 1 : entry.answerCount;
     }
 
-    /** Adds, renews or removes {@code key}. Only replicas can state a referral, so no proxy can keep a client. */
+    /** Records what the replicas have stated, so no proxy can keep a client. A key that is cold overrules the list of hot keys. */
     void putReferral(RecordKey key, Referral referral) {
-        // Removed first, so that the entry becomes the newest.
-        Entry entry = Objects.requireNonNullElseGet(entries.remove(key), Entry::new);
-        if (referral.isHot()) {
-            entry.referral = referral;
-            putEntry(key, entry, RETENTION_MILLIS);
-        }
+        putEntry(key, referral, referral.isHot() ? RETENTION_MILLIS : ASSUMED_RETENTION_MILLIS);
     }
 
     /** Adds {@code key} with {@link #ASSUMED_REFERRAL}, unless it is hot already. */
     void assumeReferral(RecordKey key) {
-        if (findEntry(key) == null) {
-            putEntry(key, new Entry(), ASSUMED_RETENTION_MILLIS);
+        if (!getReferral(key).isHot()) {
+            putEntry(key, ASSUMED_REFERRAL, ASSUMED_RETENTION_MILLIS);
+        }
+    }
+
+    /** Adds a key for which the router's list has {@code listedProxyCount}, unless that is 0 or the replicas have stated otherwise. */
+    void adoptListing(RecordKey key, int listedProxyCount) {
+        if (listedProxyCount > 0 && findEntry(key) == null) {
+            int proxyCount = Math.min(Referral.MAX_PROXY_COUNT, LISTED_GROWTH_FACTOR * listedProxyCount);
+            putEntry(key, new Referral(proxyCount, 100), ASSUMED_RETENTION_MILLIS);
         }
     }
 
@@ -119,7 +125,10 @@ final class HotKeys {
         }
     }
 
-    private void putEntry(RecordKey key, Entry entry, long retentionMillis) {
+    private void putEntry(RecordKey key, Referral referral, long retentionMillis) {
+        // Removed first, so that the entry becomes the newest.
+        Entry entry = Objects.requireNonNullElseGet(entries.remove(key), Entry::new);
+        entry.referral = referral;
         entry.expiryMillis = environment.clock().getMonotonicMillis() + retentionMillis;
         entries.put(key, entry);
     }

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.TableState;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.LookupTarget;
@@ -27,11 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class LookupOperation implements AttemptScheduler.Operation {
     private static final long RESULT_TIMEOUT_MILLIS = 9700;
 
-    /** 6 cells, and a query and a reply for each of 7 replicas. */
-    private static final int ATTEMPT_DATAGRAM_COUNT = 20;
-
     private static final long INITIAL_BACKOFF_MILLIS = 100;
-    private static final long MAX_BACKOFF_MILLIS = 800;
+    private static final long MAX_BACKOFF_MILLIS = 1600;
     private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private enum State {
@@ -63,6 +61,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
             ClientContext context,
             LookupTarget target,
             VersionMemory.Slot versionSlot,
+            AttemptQueue.Ticket ticket,
             long startMillis,
             Consumer<SignedRecord> recordObserver,
             Consumer<OperationResult> callback) {
@@ -79,7 +78,12 @@ final class LookupOperation implements AttemptScheduler.Operation {
         direct = new DirectLookup(routingKey, tally);
         Backoff backoff = new Backoff(environment.random(), INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         scheduler = new AttemptScheduler(
-                context, this, new AttemptScheduler.Settings(ATTEMPT_DATAGRAM_COUNT, Priority.FIRST_ATTEMPT, backoff));
+                context,
+                this,
+                new AttemptScheduler.Settings(AttemptQueue.Rank.LOOKUP, Priority.FIRST_ATTEMPT, backoff),
+                ticket);
+        context.hotKeys()
+                .adoptListing(target.getKey(), context.membership().getHotKeys().getProxyCount(routingKey));
         Referral referral = getReferral();
         state = referral.isHot() && environment.random().nextInt(100) < referral.proxiedPercent()
                 ? State.ASKING_PROXIES
@@ -87,13 +91,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     void start() {
-        context.retainedRecords().beginLookup(target.getKey());
-        scheduler.start(startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
-    }
 
-    @Override
-    public RoutingKey getRoutingKey() {
-        return routingKey;
+        scheduler.start(startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
     }
 
     @Override
@@ -186,11 +185,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
     }
 
-    @Override
-    public void finish(OperationResult result) {
+    void finish(OperationResult result) {
         if (state != State.FINISHED) {
             state = State.FINISHED;
-            context.retainedRecords().endLookup(target.getKey());
+
             scheduler.stop();
             saveTimer.cancel();
             callback.accept(result);

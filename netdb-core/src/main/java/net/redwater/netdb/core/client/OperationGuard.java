@@ -20,6 +20,12 @@ final class OperationGuard {
     /** A call that has waited ends at this age. The timeout of its operation, whose result is more specific, comes first. */
     static final long CALL_TIMEOUT_MILLIS = AttemptScheduler.OPERATION_TIMEOUT_MILLIS + 200;
 
+    /** Starts a lookup that has waited for {@code waitMillis}. It must call {@code callback} once, unless it is cancelled. */
+    @FunctionalInterface
+    interface Starter {
+        Cancellable start(long waitMillis, Consumer<OperationResult> callback);
+    }
+
     private final Environment environment;
     private final MembershipView membership;
 
@@ -34,7 +40,7 @@ final class OperationGuard {
     }
 
     /** Starts a lookup that has already waited for {@code waitMillis}, and again if the clock changes before its result. */
-    Cancellable runLookup(long waitMillis, OperationTracker.Starter starter, Consumer<OperationResult> callback) {
+    Cancellable runLookup(long waitMillis, Starter starter, Consumer<OperationResult> callback) {
         long callMillis = getRunningMillis() - waitMillis;
         Attempts attempts = new Attempts(callMillis, starter);
         Call call = new Call(
@@ -100,10 +106,10 @@ final class OperationGuard {
     /** The starts of one lookup, of which only the latest is in progress. */
     private final class Attempts {
         private final long callMillis;
-        private final OperationTracker.Starter starter;
+        private final Starter starter;
         Cancellable latest = Cancellable.NONE;
 
-        Attempts(long callMillis, OperationTracker.Starter starter) {
+        Attempts(long callMillis, Starter starter) {
             this.callMillis = callMillis;
             this.starter = starter;
         }

@@ -25,9 +25,6 @@ final class ProxiedLookup {
     /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
     private static final int RETRY_ANSWER_COUNT = 2;
 
-    /** What a redundant proxy costs: a query, a reply, a pull and an attachment. */
-    private static final int PROXY_DATAGRAM_COUNT = 4;
-
     private static final long ALL_RANKS_DELAY_MILLIS = 3000;
     private static final long REPLICAS_DELAY_MILLIS = 4000;
     private static final int REPLICAS_TIMEOUT_MILLIS = 2500;
@@ -154,10 +151,10 @@ final class ProxiedLookup {
             Attempt attempt, ReplicaGroups groups, Referral referral, HotKeys.Route route) {
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
-        // With a redundant proxy, a silent or distant one causes no delay.
+        // With a redundant proxy, a silent, stalling or distant one causes no delay.
         boolean redundant = route.proxies().size() < answerCount
                 && selector.allowsRedundantProxy(referral.proxyCount())
-                && context.budget().tryAcquireFromSlack(PROXY_DATAGRAM_COUNT);
+                && context.lane().hasSlack();
         ProxySelector.Selection selection = selector.selectProxies(
                 attempt,
                 groups.getMembers(),
@@ -170,15 +167,16 @@ final class ProxiedLookup {
         windowMillis = route.windowMillis() > 0 && state == State.FIRST_RANKS
                 ? route.windowMillis()
                 : Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY);
-        int attachmentLimit = Math.min(answerCount, selection.primaries().size());
+        int awaitedCount = Math.min(answerCount, selection.primaries().size());
         List<Request.Target> targets = selection.createTargets(addQuery(
                 attempt,
                 route,
                 referral.proxyCount(),
-                100 * attachmentLimit / selection.primaries().size()));
+                100 * awaitedCount / selection.primaries().size()));
         // A liar needs no batch, so with a lower count it could complete the request before an honest proxy accepts it.
-        Request.CompletionRule rule = new Request.CompletionRule((1 << targets.size()) - 1, attachmentLimit);
-        return new Request(targets, List.of(rule), attachmentLimit, null, false, Request.MAX_TIMEOUT_MILLIS);
+        Request.CompletionRule rule = new Request.CompletionRule((1 << targets.size()) - 1, awaitedCount);
+        return new Request(
+                targets, List.of(rule), selection.primaries().size(), null, false, Request.MAX_TIMEOUT_MILLIS);
     }
 
     /** Like a retry to the replicas, one to proxies names the record that this lookup has already received. */

@@ -220,13 +220,10 @@ public final class Publisher {
         }
 
         void start() {
-            long lifetimeMillis = context.network()
-                    .parameters()
-                    .getLifetimeMillis(owner.getLookupTarget().getRecordType());
-            operations.startPublish(
-                    lifetimeMillis,
-                    callback,
-                    trackedCallback -> guard.runPublish(callMillis, this::startOperation, trackedCallback));
+            operations.startCall(callback, trackedCallback -> {
+                guard.runPublish(callMillis, this::startOperation, trackedCallback);
+                return Cancellable.NONE;
+            });
         }
 
         @Override

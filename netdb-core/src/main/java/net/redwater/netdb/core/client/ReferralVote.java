@@ -43,7 +43,7 @@ final class ReferralVote {
                 .count();
         return replyCount <= QuorumPolicy.getMaxFaultCount(groups.closest())
                 && context.membership().getTable().size() >= Referral.MIN_TABLE_SIZE
-                && !context.operationQueue().isNetworkOverloaded();
+                && !context.lane().hasBacklog();
     }
 
     /** Sybils alone must not be able to send lookups to proxies while the seniors answer. */

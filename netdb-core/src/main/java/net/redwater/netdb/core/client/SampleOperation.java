@@ -10,9 +10,9 @@ import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.directory.RelaySamples;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
-import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
@@ -28,9 +28,6 @@ final class SampleOperation implements AttemptScheduler.Operation {
 
     /** A last relay fetches at most this many attachments for one request. */
     private static final int SOURCES_PER_ATTEMPT = 4;
-
-    /** 6 cells, and a query, a reply, a pull and 2 fragments for each source. */
-    private static final int ATTEMPT_DATAGRAM_COUNT = 26;
 
     private static final int FAN_OUT_TIMEOUT_MILLIS = 1000;
     private static final long INITIAL_BACKOFF_MILLIS = 200;
@@ -56,18 +53,15 @@ final class SampleOperation implements AttemptScheduler.Operation {
         this.failureCallback = failureCallback;
         Backoff backoff = new Backoff(context.environment().random(), INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         scheduler = new AttemptScheduler(
-                context, this, new AttemptScheduler.Settings(ATTEMPT_DATAGRAM_COUNT, Priority.FIRST_ATTEMPT, backoff));
+                context,
+                this,
+                new AttemptScheduler.Settings(AttemptQueue.Rank.LOOKUP, Priority.FIRST_ATTEMPT, backoff),
+                context.lane().createTicket());
     }
 
     Cancellable start() {
         scheduler.start(context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
         return this::stop;
-    }
-
-    /** A sample has no key, and any refusal that its sources send counts once. */
-    @Override
-    public RoutingKey getRoutingKey() {
-        return new RoutingKey(0, 0);
     }
 
     @Override
@@ -131,14 +125,10 @@ final class SampleOperation implements AttemptScheduler.Operation {
         if (2 * relaysBySource.size() > Math.max(2, sources.size())) {
             deliverSample();
         } else {
-            finish(scheduler.describeTimeout());
+            OperationResult failure = scheduler.describeTimeout();
+            stop();
+            failureCallback.accept(failure);
         }
-    }
-
-    @Override
-    public void finish(OperationResult failure) {
-        stop();
-        failureCallback.accept(failure);
     }
 
     private void deliverSample() {

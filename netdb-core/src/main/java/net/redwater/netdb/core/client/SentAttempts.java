@@ -21,9 +21,11 @@ final class SentAttempts {
     /** Allows for jitter when a last relay responds at its timeout. */
     static final long OVERDUE_MARGIN_MILLIS = 100;
 
+    /** Beyond this many requests in flight on one tunnel, the next takes another, so that a burst has the bandwidth of all. */
+    private static final int REQUESTS_PER_TUNNEL = 8;
+
     private static final class SentAttempt {
         final Attempt attempt;
-        final int paidDatagramCount;
         Cancellable request = Cancellable.NONE;
         long overdueMillis = Long.MAX_VALUE;
 
@@ -32,9 +34,8 @@ final class SentAttempts {
 
         boolean responded;
 
-        SentAttempt(Attempt attempt, int paidDatagramCount) {
+        SentAttempt(Attempt attempt) {
             this.attempt = attempt;
-            this.paidDatagramCount = paidDatagramCount;
         }
 
         /** Reusing a tunnel is worse than sharing a relay, and both are worse if it has not responded. */
@@ -59,17 +60,16 @@ final class SentAttempts {
         this.pool = pool;
     }
 
-    void addAttempt(Attempt attempt, int paidDatagramCount) {
+    void addAttempt(Attempt attempt) {
         assert attempt.index() == attempts.size();
-        attempts.add(new SentAttempt(attempt, paidDatagramCount));
+        attempts.add(new SentAttempt(attempt));
     }
 
-    void sendRequest(Attempt attempt, Request request, Consumer<Response> callback) {
+    void sendRequest(Attempt attempt, Request request, long roundTripMillis, Consumer<Response> callback) {
         SentAttempt sent = attempts.get(attempt.index());
         Tunnel tunnel = attempt.tunnel();
         sent.pending = true;
-        sent.overdueMillis =
-                attempt.startMillis() + getRoundTripMillis(tunnel) + request.timeoutMillis() + OVERDUE_MARGIN_MILLIS;
+        sent.overdueMillis = attempt.startMillis() + roundTripMillis + request.timeoutMillis() + OVERDUE_MARGIN_MILLIS;
         sent.request = tunnel.send(request, response -> {
             sent.pending = false;
             sent.responded = !response.relayBusy();
@@ -95,12 +95,12 @@ final class SentAttempts {
         return attempt.index() == attempts.size() - 1;
     }
 
-    long getLatestStartMillis() {
-        return getLatestAttempt().startMillis();
+    boolean isPreviousPending(Attempt attempt) {
+        return attempt.index() > 0 && attempts.get(attempt.index() - 1).pending;
     }
 
-    int getPaidDatagramCount(Attempt attempt) {
-        return attempts.get(attempt.index()).paidDatagramCount;
+    long getLatestStartMillis() {
+        return getLatest().attempt.startMillis();
     }
 
     int countRespondingTunnels() {
@@ -111,38 +111,27 @@ final class SentAttempts {
         return respondingTunnels.containsAll(pool.getTunnels());
     }
 
-    /**
-     * Returns when the first attempt since the latest response is overdue, or {@code Long.MAX_VALUE}. The last relay responds
-     * by then whatever the floodfills do, so a tunnel has lost or delayed that attempt.
-     */
+    /** Returns when the latest attempt is overdue. Its last relay responds by then, whatever the floodfills do. */
     long getOverdueMillis() {
-        long overdueMillis = Long.MAX_VALUE;
+        return getLatest().overdueMillis;
+    }
+
+    /** Returns when the first attempt since the latest response is overdue, so that a tunnel has lost it, or {@code Long.MAX_VALUE}. */
+    long getLossMillis() {
+        long lossMillis = Long.MAX_VALUE;
         for (SentAttempt sent : attempts) {
             if (sent.responded) {
-                overdueMillis = Long.MAX_VALUE;
+                lossMillis = Long.MAX_VALUE;
             } else if (sent.pending) {
-                overdueMillis = Math.min(overdueMillis, sent.overdueMillis);
+                lossMillis = Math.min(lossMillis, sent.overdueMillis);
             }
         }
-        return overdueMillis;
+        return lossMillis;
     }
 
-    boolean hasUsed(Tunnel tunnel) {
-        return attempts.stream().anyMatch(sent -> sent.attempt.tunnel().equals(tunnel));
-    }
-
-    /** Returns the pool's tunnels that no attempt has used, including the withheld ones. */
-    List<Tunnel> findUnusedTunnels() {
-        return pool.getAllTunnels().stream().filter(tunnel -> !hasUsed(tunnel)).toList();
-    }
-
+    /** The pool withdraws a broken tunnel long before a response is overdue. */
     boolean isLatestWithdrawn() {
-        return !pool.getTunnels().contains(getLatestAttempt().tunnel());
-    }
-
-    /** Returns whether no attempt has had a response or can expect one, because the pool has withdrawn their tunnels. */
-    boolean areAllWithdrawn() {
-        return respondingTunnels.isEmpty() && pool.getTunnels().stream().noneMatch(this::hasUsed);
+        return !pool.getTunnels().contains(getLatest().attempt.tunnel());
     }
 
     /**
@@ -151,15 +140,22 @@ final class SentAttempts {
      */
     @Nullable
     Tunnel selectTunnel(boolean includesWithheld) {
-        List<Tunnel> unusedTunnels = includesWithheld ? findUnusedTunnels() : List.of();
+        List<Tunnel> unusedTunnels = includesWithheld
+                ? pool.getAllTunnels().stream()
+                        .filter(tunnel -> !hasUsed(tunnel))
+                        .toList()
+                : List.of();
         Tunnel selected = null;
         int selectedPenalty = Integer.MAX_VALUE;
+        int selectedLoad = 0;
         for (Tunnel tunnel : unusedTunnels.isEmpty() ? pool.getTunnels() : unusedTunnels) {
             int penalty = 0;
             for (SentAttempt sent : attempts) {
                 penalty += sent.getPenalty(tunnel) + (shareFloodfillFirstHop(sent.attempt.tunnel(), tunnel) ? 1 : 0);
             }
-            if (penalty < selectedPenalty) {
+            int load = tunnel.getPendingRequestCount() / REQUESTS_PER_TUNNEL;
+            if (penalty < selectedPenalty || (penalty == selectedPenalty && load < selectedLoad)) {
+                selectedLoad = load;
                 selected = tunnel;
                 selectedPenalty = penalty;
             }
@@ -179,8 +175,12 @@ final class SentAttempts {
         return roundTripMillis;
     }
 
-    private Attempt getLatestAttempt() {
-        return attempts.get(attempts.size() - 1).attempt;
+    private SentAttempt getLatest() {
+        return attempts.get(attempts.size() - 1);
+    }
+
+    boolean hasUsed(Tunnel tunnel) {
+        return attempts.stream().anyMatch(sent -> sent.attempt.tunnel().equals(tunnel));
     }
 
     /** A first hop is never asked (R11), so its answer needs a tunnel that begins elsewhere. */

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.directory.StoreQuery.Delivery;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
@@ -36,9 +37,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     /** Time for retransmissions in the tunnel, within the attempt that confirmations must fit. */
     private static final long ATTEMPT_MARGIN_MILLIS = 600;
-
-    /** The cells and the upload, and a query and a reply for each of 14 replicas. */
-    private static final int ATTEMPT_DATAGRAM_COUNT = 40;
 
     /** The publish that this store is a part of. */
     interface Listener {
@@ -73,12 +71,12 @@ final class StoreOperation implements AttemptScheduler.Operation {
         this.record = record;
         this.listener = listener;
         tally = new WriteTally(context, routingKey, record, replies, listener::isLatestPublish);
-        boolean due = context.workBudget().isPublishDue();
-        scheduler = new AttemptScheduler(
-                context,
-                this,
-                new AttemptScheduler.Settings(
-                        ATTEMPT_DATAGRAM_COUNT, due ? Priority.UPKEEP : Priority.FIRST_ATTEMPT, backoff));
+        WorkBudget budget = context.workBudget();
+        AttemptScheduler.Settings settings = new AttemptScheduler.Settings(
+                budget.isRenewalDue() ? AttemptQueue.Rank.RENEWAL : AttemptQueue.Rank.PUBLISH,
+                budget.isPublishDue() ? Priority.UPKEEP : Priority.FIRST_ATTEMPT,
+                backoff);
+        scheduler = new AttemptScheduler(context, this, settings, context.lane().createTicket());
         solver = new WorkSolver(
                 context.environment(), new StoreQuery(routingKey, record.getStamp()), scheduler::retryNow);
     }
@@ -90,11 +88,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
     void cancel() {
         scheduler.stop();
         solver.stop();
-    }
-
-    @Override
-    public RoutingKey getRoutingKey() {
-        return routingKey;
     }
 
     @Override
@@ -252,8 +245,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return context.membership().getTable().getReplicas(routingKey);
     }
 
-    @Override
-    public void finish(OperationResult result) {
+    private void finish(OperationResult result) {
         cancel();
         context.workBudget().recordResult(routingKey, result);
         listener.handleResult(result);

@@ -28,6 +28,7 @@ final class WorkBudget {
     private final Map<RoutingKey, Offer> offers = new BoundedMap<>(MAX_ROUTING_KEY_COUNT);
 
     private long dueAtMillis = Long.MIN_VALUE;
+    private long lapseAtMillis = Long.MIN_VALUE;
 
     /** Until {@code dueAtMillis}, a store pays at most {@code earlyUpdateBits}. */
     private record Offer(long dueAtMillis, int earlyUpdateBits) {}
@@ -39,6 +40,11 @@ final class WorkBudget {
     /** Returns whether the record would lapse without the next publish. */
     boolean isPublishDue() {
         return clock.getMonotonicMillis() >= dueAtMillis;
+    }
+
+    /** Returns whether, in addition, it is still live. Such publishes are spread over time, whereas first ones can come all at once. */
+    boolean isRenewalDue() {
+        return isPublishDue() && clock.getMonotonicMillis() < lapseAtMillis;
     }
 
     int getMaxBits(RoutingKey routingKey) {
@@ -53,6 +59,7 @@ final class WorkBudget {
             RecordHeader header = saved.record().getHeader();
             double lifetimeMillis = (double) (header.expiresAtMillis() - header.publishTimeMillis());
             dueAtMillis = clock.getMonotonicMillis() + (long) (DUE_FRACTION * lifetimeMillis);
+            lapseAtMillis = clock.getMonotonicMillis() + (long) lifetimeMillis;
             offers.put(routingKey, new Offer(dueAtMillis, EARLY_UPDATE_BITS));
         } else if (result instanceof OperationResult.Busy) {
             offers.computeIfPresent(

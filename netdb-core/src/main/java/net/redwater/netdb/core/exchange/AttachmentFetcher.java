@@ -24,7 +24,7 @@ final class AttachmentFetcher {
     private final FanOutDispatcher dispatcher;
     private final int limit;
 
-    /** Announced attachments beyond this count are not awaited once late, or a stalling proxy would hold back the rest. */
+    /** Announced attachments beyond this count are not awaited, or a stalling proxy would hold back the rest. */
     private final int requiredCount;
 
     private final List<Download> downloads = new ArrayList<>(0);
@@ -164,7 +164,7 @@ final class AttachmentFetcher {
         long deadlineMillis = FanOut.NEVER;
         for (Download download : downloads) {
             long atMillis = download.lateAtMillis + (download.isTimely(nowMillis) ? 0 : getGraceMillis(download));
-            if (!download.fetched && download.pullCount > 0 && atMillis > nowMillis) {
+            if (!download.fetched && download.pullCount > 0 && atMillis > nowMillis && isAwaited(download)) {
                 deadlineMillis = Math.min(deadlineMillis, atMillis);
             }
         }
@@ -233,9 +233,13 @@ final class AttachmentFetcher {
         dispatcher.getEnvironment().transport().send(query.endpoint, pull.encode(DatagramType.PULL));
     }
 
+    private boolean isAwaited(Download download) {
+        return !download.announced || fetchedCount < requiredCount;
+    }
+
     private long getGraceMillis(Download download) {
         if (download.announced) {
-            return fetchedCount < requiredCount ? ANNOUNCED_GRACE_MILLIS : 0;
+            return isAwaited(download) ? ANNOUNCED_GRACE_MILLIS : 0;
         }
         return download.offered ? GRACE_MILLIS : 0;
     }

@@ -9,7 +9,7 @@ import net.redwater.netdb.core.overload.DecayingSum;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.overload.RedundancyBudget;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 
 /** Keeps the number of tunnels that a {@link PoolKind} specifies, and replaces them when they fail or expire. */
 final class ManagedPool implements TunnelPool {
@@ -209,7 +209,7 @@ final class ManagedPool implements TunnelPool {
     }
 
     /** Events of the same instant share one round of builds. */
-    private void scheduleMaintenance() {
+    void scheduleMaintenance() {
         if (needsTunnels()) {
             maintenanceTimer.setDeadline(context.getNowMillis());
         }

@@ -94,6 +94,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     @Override
+    public int getPendingRequestCount() {
+        return pendingRequests.getCount();
+    }
+
+    @Override
     public List<RecordKey> getRelayKeys() {
         return path.relays().stream().map(Contact::routerKey).toList();
     }
@@ -121,8 +126,10 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 case RECEIPT -> {}
             }
         }
-        if (getHealth() != previousHealth || frame.type() == FrameType.REFUSAL) {
+        if (getHealth() != previousHealth) {
             pool.handleHealthChange();
+        } else if (frame.type() == FrameType.REFUSAL) {
+            pool.scheduleMaintenance();
         }
     }
 

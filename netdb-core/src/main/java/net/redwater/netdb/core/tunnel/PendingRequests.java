@@ -9,8 +9,8 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.exchange.SealedRequest;
 import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.runtime.Environment;
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import net.redwater.netdb.core.tunnel.onion.Frame;
 import net.redwater.netdb.core.tunnel.onion.FrameType;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +93,10 @@ final class PendingRequests {
     void completeEntry(Entry entry) {
         entriesByMessageId.remove(entry.frames.get(0).messageId());
         recordFragment(entry, 0);
+    }
+
+    int getCount() {
+        return entriesByMessageId.size();
     }
 
     void close() {

@@ -9,6 +9,11 @@ public interface Tunnel extends Channel {
     /** Returns the estimated round-trip time to the last relay. */
     long getRoundTripMillis();
 
+    /** Returns how many requests and probes await their answers. */
+    default int getPendingRequestCount() {
+        return 0;
+    }
+
     /** Returns the relays' router keys, first hop first. */
     List<RecordKey> getRelayKeys();
 }

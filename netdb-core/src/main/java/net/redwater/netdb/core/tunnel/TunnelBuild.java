@@ -1,6 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.tunnel.link.OutboundHandshake;
 import net.redwater.netdb.core.tunnel.onion.BuildInitiator;
 import net.redwater.netdb.core.tunnel.onion.OriginCipher;

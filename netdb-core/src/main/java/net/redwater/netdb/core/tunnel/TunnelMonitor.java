@@ -1,8 +1,8 @@
 package net.redwater.netdb.core.tunnel;
 
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.link.Cell;
-import net.redwater.netdb.core.tunnel.link.DeadlineTimer;
 import net.redwater.netdb.core.tunnel.link.RoundTripEstimator;
 import net.redwater.netdb.core.tunnel.onion.Frame;
 import net.redwater.netdb.core.tunnel.onion.FrameType;

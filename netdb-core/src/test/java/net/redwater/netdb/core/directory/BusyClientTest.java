@@ -33,7 +33,7 @@ class BusyClientTest {
     }
 
     @Test
-    void retriesOfOneIdentityAreAFractionOfItsLookups() {
+    void refusedLookupsWaitUntilTheDeadlineWithFewerAttemptsThanCalls() {
         List<IncomingRequest> queries = new ArrayList<>();
         fixture.getClosest()
                 .forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
@@ -46,10 +46,12 @@ class BusyClientTest {
             client.lookup(fixture.records.service.address(), results::add);
             fixture.advanceTime(10);
         }
-        fixture.advanceTime(2000);
-        assertThat(results).hasSize(100).containsOnly(new OperationResult.Busy(500));
-        assertThat(queries.size() / 8).as("attempts").isBetween(110, 121);
+        fixture.advanceTime(8000);
+        assertThat(results).isEmpty();
+        fixture.advanceTime(1500);
 
+        assertThat(results).hasSize(100).hasOnlyElementsOfType(OperationResult.Busy.class);
+        assertThat(queries.size() / 8).as("attempts").isBetween(10, 60);
         queries.clear();
         fixture.lookup();
         assertThat(queries.size() / 8).as("attempts of another identity").isGreaterThan(10);

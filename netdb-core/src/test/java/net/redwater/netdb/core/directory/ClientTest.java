@@ -168,13 +168,16 @@ class ClientTest {
         fixture.advanceTime(15);
         closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
         fixture.advanceTime(85);
-        assertThat(results).hasSize(1);
+        assertThat(results).hasSize(2);
 
         serveEverywhere(older);
         delayedRequests.forEach(closest.get(0).handlerOverrides.get(RequestType.LOOKUP)::handleRequest);
         fixture.advanceTime(10_000);
 
-        assertThat(results.get(1)).isInstanceOf(OperationResult.Found.class).isEqualTo(results.get(0));
+        assertThat(results)
+                .hasSize(2)
+                .hasOnlyElementsOfType(OperationResult.Found.class)
+                .containsOnly(results.get(0));
     }
 
     @Test

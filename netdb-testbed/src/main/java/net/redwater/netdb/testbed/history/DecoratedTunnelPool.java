@@ -58,6 +58,11 @@ public record DecoratedTunnelPool(TunnelPool delegate, Function<Tunnel, Channel>
         }
 
         @Override
+        public int getPendingRequestCount() {
+            return delegate.getPendingRequestCount();
+        }
+
+        @Override
         public List<RecordKey> getRelayKeys() {
             return delegate.getRelayKeys();
         }

@@ -33,11 +33,14 @@ class LookupOverloadTest {
         double peakAnswersPerSecond = measureAnswersPerSecond(1.1, new OperationResults());
         OperationResults surge = new OperationResults();
         double answersPerSecond = measureAnswersPerSecond(loadFactor, surge);
+        OperationResults draining = new OperationResults();
+        fixture.runLoads(7000, createLightLoad(draining));
         OperationResults after = measureLightLoad();
-        System.out.printf("before: %s; from 3 s after %dx: %s%n", before, loadFactor, after);
+        System.out.printf("before: %s; from 3 s after %dx: %s; from 10 s: %s%n", before, loadFactor, draining, after);
 
         assertThat(answersPerSecond).isGreaterThan(0.9 * peakAnswersPerSecond);
         assertThat(surge.counts).containsOnlyKeys(Status.FOUND, Status.BUSY);
+        assertThat(draining.counts).containsOnlyKeys(Status.FOUND);
         assertThat(after.counts).containsOnlyKeys(Status.FOUND);
         assertThat(after.getLatencyMillis(0.9)).isLessThan(before.getLatencyMillis(0.9) * 5 / 4);
     }

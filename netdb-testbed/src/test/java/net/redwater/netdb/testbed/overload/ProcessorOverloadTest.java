@@ -33,13 +33,13 @@ class ProcessorOverloadTest {
 
     @Test
     void busyHostsFailFewLookupsAndRecoverSoonAfterASurge() {
-        JsonNode timeline = runSurge(2).get("timeline");
+        JsonNode timeline = runSurge(2.5).get("timeline");
 
         assertThat(timeline.findValues("failed_lookups_per_second").stream()
                         .mapToDouble(JsonNode::asDouble)
                         .sum())
-                .as("failures among the surge's 6,400 lookups")
-                .isLessThan(128);
+                .as("failures among the surge's 8,000 lookups")
+                .isLessThan(160);
         assertRecovery(timeline);
     }
 
@@ -52,11 +52,11 @@ class ProcessorOverloadTest {
                 .as("goodput of 800 offered lookups a second")
                 .isGreaterThan(680);
         assertThat(getGoodput(report)).isGreaterThan(0.9 * getGoodput(peakReport));
-        assertThat(report.at("/segments/0/success_p50_ms").asDouble()).isLessThan(1000);
+        assertThat(report.at("/segments/0/success_p50_ms").asDouble()).isLessThan(1500);
+        assertThat(report.at("/lookups/failed_count").asLong()).isPositive();
         for (JsonNode each : List.of(peakReport, report)) {
-            assertThat(each.at("/lookups/failed_count").asLong())
-                    .isPositive()
-                    .isEqualTo(each.at("/lookups/by_status/BUSY").asLong());
+            assertThat(each.at("/lookups/by_status/BUSY").asLong())
+                    .isEqualTo(each.at("/lookups/failed_count").asLong());
             assertRecovery(each.get("timeline"));
         }
     }

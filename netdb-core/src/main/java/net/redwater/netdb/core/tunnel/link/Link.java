@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel.link;
 
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.tunnel.link;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 
 /**
  * Detects the loss of a backward cell without acknowledging each. Responses are matched to requests in order, because a

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.tunnel.link;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,4 @@
-package net.redwater.netdb.core.tunnel.link;
-
-import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Environment;
+package net.redwater.netdb.core.runtime;
 
 /** A timer whose deadline can be postponed or cleared without a call to the scheduler, so once per datagram. */
 public final class DeadlineTimer {

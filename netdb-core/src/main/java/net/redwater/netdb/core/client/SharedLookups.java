@@ -1,0 +1,157 @@
+package net.redwater.netdb.core.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.overload.AttemptQueue;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets one identity's calls for the same target share operations (O3), always one that starts after the call (R10). Calls that wait
+ * together start one operation, and its answer also ends the earlier calls that are still in progress.
+ */
+final class SharedLookups {
+    /** With this many operations in progress a target's next one waits, so that a hot key leaves permits to the others. */
+    private static final int MAX_PROMPT_OPERATION_COUNT = 2;
+
+    /** Operations that are stuck must not use up the time of later calls. */
+    private static final long MAX_DEFERRAL_MILLIS = 1000;
+
+    /** Starts an operation whose {@code ticket} holds a permit, and whose latest call has waited for {@code waitMillis}. */
+    @FunctionalInterface
+    interface Starter {
+        Cancellable start(
+                LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback);
+    }
+
+    private final ClientContext context;
+    private final Starter starter;
+
+    /** In the order of their calls. Only the last of a target can be waiting. */
+    private final Map<LookupTarget, List<SharedLookup>> lookupsByTarget = new HashMap<>();
+
+    SharedLookups(ClientContext context, Starter starter) {
+        this.context = context;
+        this.starter = starter;
+    }
+
+    Cancellable addCall(LookupTarget target, Consumer<OperationResult> callback) {
+        List<SharedLookup> lookups = lookupsByTarget.computeIfAbsent(target, unused -> new ArrayList<>(1));
+        if (lookups.isEmpty() || lookups.get(lookups.size() - 1).started) {
+            lookups.add(new SharedLookup(target, lookups));
+        }
+        SharedLookup lookup = lookups.get(lookups.size() - 1);
+        Call call = new Call(callback, context.getMonotonicMillis());
+        lookup.addCall(call);
+        return () -> lookup.removeCall(call);
+    }
+
+    private static final class Call {
+        final Consumer<OperationResult> callback;
+        final long startMillis;
+        Cancellable timer = Cancellable.NONE;
+
+        Call(Consumer<OperationResult> callback, long startMillis) {
+            this.callback = callback;
+            this.startMillis = startMillis;
+        }
+    }
+
+    private final class SharedLookup {
+        private final LookupTarget target;
+
+        /** All lookups of the target, this one included. */
+        private final List<SharedLookup> lookups;
+
+        private final AttemptQueue.Ticket ticket = context.lane().createTicket();
+        private final Deque<Call> calls = new ArrayDeque<>(1);
+        private Cancellable operation = Cancellable.NONE;
+        private boolean started;
+
+        /** Null unless this lookup waits for an earlier one to end. */
+        private @Nullable Cancellable deferralTimer;
+
+        SharedLookup(LookupTarget target, List<SharedLookup> lookups) {
+            this.target = target;
+            this.lookups = lookups;
+        }
+
+        void addCall(Call call) {
+            calls.add(call);
+            if (calls.size() > 1) {
+                ticket.addCall();
+            } else if (lookups.size() > MAX_PROMPT_OPERATION_COUNT) {
+                deferralTimer = context.schedule(MAX_DEFERRAL_MILLIS, this::endDeferral);
+            } else {
+                ticket.acquirePermit(AttemptQueue.Rank.LOOKUP, this::start);
+            }
+            if (!started) {
+                call.timer = context.schedule(
+                        AttemptScheduler.OPERATION_TIMEOUT_MILLIS,
+                        () -> finishCall(call, TimeoutCause.describeTimeout(context, true, 0, 0)));
+            }
+        }
+
+        /** Returns false if {@code call} has ended before. */
+        boolean removeCall(Call call) {
+            if (!calls.remove(call)) {
+                return false;
+            }
+            call.timer.cancel();
+            if (calls.isEmpty()) {
+                close();
+            }
+            return true;
+        }
+
+        private void endDeferral() {
+            if (deferralTimer != null) {
+                deferralTimer.cancel();
+                deferralTimer = null;
+                ticket.acquirePermit(AttemptQueue.Rank.LOOKUP, this::start);
+            }
+        }
+
+        /** The operation has the deadline of the latest call. The earlier ones keep their timers. */
+        private void start() {
+            started = true;
+            Call latest = calls.getLast();
+            latest.timer.cancel();
+            operation = starter.start(
+                    target, ticket, context.getMonotonicMillis() - latest.startMillis, this::handleResult);
+        }
+
+        private void handleResult(OperationResult result) {
+            boolean isAnswer = result instanceof OperationResult.Found || result instanceof OperationResult.NotFound;
+            for (SharedLookup lookup :
+                    isAnswer ? List.copyOf(lookups.subList(0, lookups.indexOf(this) + 1)) : List.of(this)) {
+                List.copyOf(lookup.calls).forEach(call -> lookup.finishCall(call, result));
+            }
+        }
+
+        private void finishCall(Call call, OperationResult result) {
+            if (removeCall(call)) {
+                call.callback.accept(result);
+            }
+        }
+
+        private void close() {
+            Objects.requireNonNullElse(deferralTimer, Cancellable.NONE).cancel();
+            operation.cancel();
+            ticket.release();
+            lookups.remove(this);
+            if (lookups.isEmpty()) {
+                lookupsByTarget.remove(target);
+            } else if (lookups.size() <= MAX_PROMPT_OPERATION_COUNT) {
+                lookups.get(lookups.size() - 1).endDeferral();
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package net.redwater.netdb.core.client;
+
+/** Tells a caller why its call has reached the deadline. No decision depends on it. */
+final class TimeoutCause {
+    private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
+
+    private TimeoutCause() {}
+
+    /** {@code waited} is whether the call has waited for a permit. */
+    static OperationResult describeTimeout(
+            ClientContext context, boolean waited, int attemptCount, int respondingTunnelCount) {
+        boolean overloaded = context.lane()
+                        .wasCongestedSince(context.getMonotonicMillis() - AttemptScheduler.OPERATION_TIMEOUT_MILLIS)
+                || context.admission().isOverloaded()
+                || Math.round(context.tunnels().getRefusedBuildCount()) > 0;
+        if (overloaded) {
+            return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
+        } else if (context.membership().isIsolated()) {
+            return new OperationResult.Unavailable("this router cannot reach most floodfills");
+        } else if (respondingTunnelCount == 0 && !context.membership().isReady()) {
+            return new OperationResult.Unavailable("this router has no current floodfill table");
+        } else if (attemptCount == 0 && context.tunnels().getTunnels().isEmpty()) {
+            return new OperationResult.Unavailable("no tunnel could be built");
+        } else if (waited) {
+            return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
+        }
+        return new OperationResult.Unavailable(
+                respondingTunnelCount > 0 ? "too few replicas answered" : "no tunnel delivered a response");
+    }
+}

@@ -1,0 +1,245 @@
+package net.redwater.netdb.core.overload;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
+import net.redwater.netdb.core.runtime.Environment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the operations of a router's identities wait before each attempt (O3). It refuses nothing, so a window that is too small
+ * costs latency only. An attempt needs a permit from two windows: that of its identity, which follows the refusals that the identity
+ * gets (R12), and that of the router, which follows the router's own queueing delay. Timeouts change neither, because slow or
+ * lossy links would then starve an identity. See journal/congestion-window.md.
+ */
+public final class AttemptQueue {
+    private static final double REFUSAL_DECREASE_FRACTION = 0.3;
+    private static final double MAX_PRESSURE_DECREASE_FRACTION = 0.5;
+
+    /**
+     * After this wait, or with a backlog of this many round trips, the newest call goes first. Otherwise every call of a lasting
+     * backlog would use up its time in the queue.
+     */
+    private static final long MAX_FIFO_WAIT_MILLIS = 2500;
+
+    private static final int MAX_FIFO_ROUND_TRIP_COUNT = 4;
+
+    private static final Comparator<Ticket> OLDEST_FIRST = Comparator.<Ticket, Rank>comparing(ticket -> ticket.rank)
+            .thenComparingLong(ticket -> ticket.firstCallNumber);
+    private static final Comparator<Ticket> NEWEST_FIRST = Comparator.<Ticket, Rank>comparing(ticket -> ticket.rank)
+            .thenComparingLong(ticket -> -ticket.lastCallNumber);
+
+    /** Identities share the router's window equally, so that the backlog of one does not delay another. */
+    private static final Comparator<Lane> LANE_ORDER = Comparator.<Lane, Boolean>comparing(
+                    lane -> lane.oldestFirst.first().rank != Rank.RENEWAL)
+            .thenComparingInt(lane -> lane.window.getPermitCount())
+            .thenComparing(lane -> lane.oldestFirst.first(), OLDEST_FIRST);
+
+    /** The order of waiting attempts. */
+    public enum Rank {
+        /** Of a publish that keeps a saved record from lapsing. */
+        RENEWAL,
+        /** Follows a response that has made progress, so it is likely to complete its operation. */
+        CONTINUATION,
+        LOOKUP,
+        PUBLISH
+    }
+
+    private final Environment environment;
+    private final Admission admission;
+    private final CongestionWindow routerWindow = new CongestionWindow();
+    private final Set<Lane> waitingLanes = new LinkedHashSet<>();
+    private final DeadlineTimer dispatchTimer;
+    private long callCount;
+
+    public AttemptQueue(Environment environment, Admission admission) {
+        this.environment = environment;
+        this.admission = admission;
+        dispatchTimer = new DeadlineTimer(environment, this::dispatchPermits);
+    }
+
+    public Lane createLane() {
+        return new Lane();
+    }
+
+    /** The window and the waiting operations of one identity. */
+    public final class Lane {
+        private final CongestionWindow window = new CongestionWindow();
+        private final NavigableSet<Ticket> oldestFirst = new TreeSet<>(OLDEST_FIRST);
+        private final NavigableSet<Ticket> newestFirst = new TreeSet<>(NEWEST_FIRST);
+
+        private Lane() {}
+
+        public Ticket createTicket() {
+            return new Ticket(this);
+        }
+
+        public boolean hasBacklog() {
+            return !oldestFirst.isEmpty();
+        }
+
+        /** Returns whether refusals had made this identity's window shrink shortly before {@code monotonicMillis}, or have since. */
+        public boolean wasCongestedSince(long monotonicMillis) {
+            return window.getCongestionEndMillis() > monotonicMillis;
+        }
+
+        /** Returns whether there is no sign of congestion, so that the identity may do optional work. */
+        public boolean hasSlack() {
+            return !hasBacklog() && !wasCongestedSince(getNowMillis()) && admission.mayStart(Priority.OPTIONAL);
+        }
+
+        private Ticket selectTicket() {
+            Ticket oldest = oldestFirst.first();
+            boolean isShort = getNowMillis() - oldest.sinceMillis < MAX_FIFO_WAIT_MILLIS
+                    && oldestFirst.size() <= MAX_FIFO_ROUND_TRIP_COUNT * (window.getPermitCount() + 1);
+            return isShort ? oldest : newestFirst.first();
+        }
+    }
+
+    /** One operation's position in the queue. It awaits or holds at most one permit. */
+    public final class Ticket {
+        private final Lane lane;
+        private final long firstCallNumber = callCount++;
+        private long lastCallNumber = firstCallNumber;
+        private Rank rank = Rank.LOOKUP;
+
+        /** Null unless the ticket is waiting. */
+        private @Nullable Runnable permitListener;
+
+        private boolean holdsPermit;
+        private boolean waited;
+
+        /** When the ticket began to wait, or got its permit. */
+        private long sinceMillis;
+
+        private Ticket(Lane lane) {
+            this.lane = lane;
+        }
+
+        /** Runs {@code listener} once this ticket holds a permit, which may be during this call. */
+        public void acquirePermit(Rank newRank, Runnable listener) {
+            assert permitListener == null : "the ticket is already waiting";
+            if (holdsPermit) {
+                listener.run();
+            } else if (!dispatchTimer.isSet() && lane.window.isOpen() && isRouterWindowOpen()) {
+                issuePermit(listener);
+            } else {
+                rank = newRank;
+                waited = true;
+                permitListener = listener;
+                sinceMillis = getNowMillis();
+                enqueue();
+                scheduleDispatch();
+            }
+        }
+
+        public boolean hasWaited() {
+            return waited;
+        }
+
+        /** Records that a further call shares this ticket, which is then both as old as its first call and as new as this one. */
+        public void addCall() {
+            boolean isQueued = lane.newestFirst.remove(this);
+            lastCallNumber = callCount++;
+            if (isQueued) {
+                lane.newestFirst.add(this);
+            }
+        }
+
+        /** Records a response that shows no overload. */
+        public void recordResponse() {
+            lane.window.increaseSize(getNowMillis());
+        }
+
+        /** Records the refusal of an attempt that began at {@code attemptStartMillis}. */
+        public void recordRefusal(long attemptStartMillis) {
+            lane.window.decreaseSize(REFUSAL_DECREASE_FRACTION, attemptStartMillis, getNowMillis());
+        }
+
+        /** Returns the permit or stops waiting, whichever applies. */
+        public void release() {
+            if (permitListener != null) {
+                dequeue();
+            } else if (holdsPermit) {
+                holdsPermit = false;
+                adjustRouterWindow(sinceMillis);
+                lane.window.removePermit();
+                routerWindow.removePermit();
+                scheduleDispatch();
+            }
+        }
+
+        private void issuePermit(Runnable listener) {
+            holdsPermit = true;
+            sinceMillis = getNowMillis();
+            lane.window.addPermit();
+            routerWindow.addPermit();
+            listener.run();
+        }
+
+        private void enqueue() {
+            lane.oldestFirst.add(this);
+            lane.newestFirst.add(this);
+            waitingLanes.add(lane);
+        }
+
+        private void dequeue() {
+            permitListener = null;
+            lane.oldestFirst.remove(this);
+            lane.newestFirst.remove(this);
+            if (!lane.hasBacklog()) {
+                waitingLanes.remove(lane);
+            }
+        }
+    }
+
+    /** Without congestion the router's window is not enforced, so that identities which cannot send do not block the others. */
+    private boolean isRouterWindowOpen() {
+        return routerWindow.isOpen() || getNowMillis() >= routerWindow.getCongestionEndMillis();
+    }
+
+    private void adjustRouterWindow(long permitMillis) {
+        long nowMillis = getNowMillis();
+        double pressure = admission.getPressure();
+        if (nowMillis >= routerWindow.getCongestionEndMillis()) {
+            routerWindow.includePermits();
+        }
+        if (pressure > 0) {
+            routerWindow.decreaseSize(MAX_PRESSURE_DECREASE_FRACTION * pressure, permitMillis, nowMillis);
+        } else {
+            routerWindow.increaseSize(nowMillis);
+        }
+    }
+
+    private @Nullable Lane selectLane() {
+        return waitingLanes.stream()
+                .filter(lane -> lane.window.isOpen())
+                .min(LANE_ORDER)
+                .orElse(null);
+    }
+
+    /** Waiting operations run from a timer, so that none runs within the call by which another has released its permit. */
+    private void scheduleDispatch() {
+        if (!waitingLanes.isEmpty() && selectLane() != null) {
+            dispatchTimer.setDeadline(isRouterWindowOpen() ? getNowMillis() : routerWindow.getCongestionEndMillis());
+        }
+    }
+
+    private void dispatchPermits() {
+        for (Lane lane = selectLane(); lane != null && isRouterWindowOpen(); lane = selectLane()) {
+            Ticket ticket = lane.selectTicket();
+            Runnable listener = Objects.requireNonNull(ticket.permitListener);
+            ticket.dequeue();
+            ticket.issuePermit(listener);
+        }
+        scheduleDispatch();
+    }
+
+    private long getNowMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+}

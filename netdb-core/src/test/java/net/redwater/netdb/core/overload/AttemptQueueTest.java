@@ -1,0 +1,157 @@
+package net.redwater.netdb.core.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.testing.InMemoryNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AttemptQueueTest {
+    private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
+    private double pressure;
+    private final AttemptQueue queue = new AttemptQueue(network.addHost().getEnvironment(), new Admission() {
+        @Override
+        public boolean mayStart(Priority priority) {
+            return true;
+        }
+
+        @Override
+        public double getPressure() {
+            return pressure;
+        }
+    });
+    private final AttemptQueue.Lane lane = queue.createLane();
+
+    /** The tickets that hold a permit, in the order in which they got it. */
+    private final List<AttemptQueue.Ticket> started = new ArrayList<>();
+
+    @Test
+    void windowDoublesWithEachRoundTripOfResponses() {
+        submitTickets(lane, 1000);
+        List<Integer> counts = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
+            counts.add(started.size());
+            completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        }
+
+        assertThat(counts).containsExactly(8, 16, 32, 64);
+    }
+
+    @Test
+    void refusalsShrinkTheWindowOncePerRoundTripButNotBelowItsMinimum() {
+        submitTickets(lane, 1000);
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        List<Integer> counts = new ArrayList<>();
+        for (int round = 0; round < 6; round++) {
+            long startMillis = network.getScheduler().getMonotonicMillis();
+            completeRoundTrip(ticket -> ticket.recordRefusal(startMillis));
+            counts.add(started.size());
+        }
+
+        assertThat(counts).containsExactly(11, 7, 5, 4, 4, 4);
+    }
+
+    @Test
+    void timeoutsLeaveTheWindowUnchanged() {
+        submitTickets(lane, 100);
+
+        completeRoundTrip(ticket -> {});
+
+        assertThat(started).hasSize(CongestionWindow.INITIAL_SIZE);
+        assertThat(lane.wasCongestedSince(0)).isFalse();
+    }
+
+    @Test
+    void refusalsOfOneIdentityDoNotLimitAnother() {
+        submitTickets(lane, 100);
+        completeRoundTrip(ticket -> ticket.recordRefusal(0));
+        started.clear();
+
+        AttemptQueue.Lane otherLane = queue.createLane();
+        submitTickets(otherLane, CongestionWindow.INITIAL_SIZE);
+
+        assertThat(started).hasSize(CongestionWindow.INITIAL_SIZE);
+        assertThat(otherLane.hasSlack()).isTrue();
+    }
+
+    @Test
+    void underPressureRenewalsAndLightIdentitiesGoFirst() {
+        submitTickets(lane, 100);
+        pressure = 1;
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        assertThat(started).hasSize(CongestionWindow.MIN_SIZE);
+        AttemptQueue.Ticket lookup = submitTicket(queue.createLane(), AttemptQueue.Rank.LOOKUP);
+        AttemptQueue.Ticket renewal = submitTicket(queue.createLane(), AttemptQueue.Rank.RENEWAL);
+
+        started.remove(0).release();
+        started.remove(0).release();
+        network.getScheduler().advanceTime(1);
+
+        assertThat(started).hasSize(CongestionWindow.MIN_SIZE).endsWith(renewal, lookup);
+    }
+
+    @Test
+    void routerWindowEndsAfterThePressureEvenIfNoPermitReturns() {
+        submitTickets(lane, 100);
+        pressure = 1;
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        AttemptQueue.Ticket other = submitTicket(queue.createLane(), AttemptQueue.Rank.LOOKUP);
+        assertThat(started).doesNotContain(other);
+
+        network.getScheduler().advanceTime(CongestionWindow.CONGESTION_MILLIS);
+
+        assertThat(started).contains(other);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 0, 8", "20, 2500, 19", "100, 0, 99"})
+    void oldestCallGoesFirstUnlessTheBacklogIsOldOrLong(int ticketCount, long waitMillis, int expectedIndex) {
+        List<AttemptQueue.Ticket> tickets = submitTickets(lane, ticketCount);
+        network.getScheduler().advanceTime(waitMillis);
+
+        started.remove(0).release();
+        network.getScheduler().advanceTime(1);
+
+        assertThat(started).endsWith(tickets.get(expectedIndex));
+    }
+
+    @Test
+    void ticketThatStopsWaitingGetsNoPermit() {
+        List<AttemptQueue.Ticket> tickets = submitTickets(lane, CongestionWindow.INITIAL_SIZE + 1);
+
+        tickets.get(CongestionWindow.INITIAL_SIZE).release();
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+
+        assertThat(started).isEmpty();
+        assertThat(lane.hasBacklog()).isFalse();
+    }
+
+    private List<AttemptQueue.Ticket> submitTickets(AttemptQueue.Lane targetLane, int count) {
+        return Stream.generate(() -> submitTicket(targetLane, AttemptQueue.Rank.LOOKUP))
+                .limit(count)
+                .toList();
+    }
+
+    private AttemptQueue.Ticket submitTicket(AttemptQueue.Lane targetLane, AttemptQueue.Rank rank) {
+        AttemptQueue.Ticket ticket = targetLane.createTicket();
+        ticket.acquirePermit(rank, () -> started.add(ticket));
+        return ticket;
+    }
+
+    private void completeRoundTrip(Consumer<AttemptQueue.Ticket> outcome) {
+        network.getScheduler().advanceTime(100);
+        for (AttemptQueue.Ticket ticket : List.copyOf(started)) {
+            started.remove(ticket);
+            outcome.accept(ticket);
+            ticket.release();
+            network.getScheduler().advanceTime(0);
+        }
+    }
+}
