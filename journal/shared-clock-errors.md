@@ -57,9 +57,8 @@ for the response to a lookup of a missing key, whose 7 answers took 161.
 With all floodfills stepped, a reader with a right clock adopted their median and reported `NOT_FOUND`. A result must now hold by the system
 clock too. The price is that a reader whose system clock is behind gets `UNAVAILABLE` for a record that has just expired.
 
-## What remains
+## What remained
 
-If the reader's own clock, most floodfills and a read quorum step together, the reader reports by that time. In the 11 seeds with wrong answers that
-we examined, the first such lookups were nearly all of this kind, except in 432 and 1104. Not built: withholding `NOT_FOUND` for a retention after a jump that no
-continuously running floodfill confirms. It would refuse missing keys for 13 minutes after every suspend of a whole network, such as a devnet on a laptop, and still fail
-when the floodfills restart on the wrong clock, which is the same observation as a power outage.
+If the reader's own clock, most floodfills and a read quorum step together, the reader reports by that time. Not built: withholding every
+`NOT_FOUND` for a retention after a jump, which would refuse missing keys after every suspend of a whole network.
+[A majority's clock step](majority-clock-steps.md) has the narrower rules that followed.

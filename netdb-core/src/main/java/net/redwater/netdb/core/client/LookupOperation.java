@@ -20,6 +20,7 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -213,7 +214,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     /** Returns false if the read lacks a live version that an earlier lookup saw, and that a retry may find. */
     private boolean tryFinishRead(ReplicaGroups groups, ReadTally.Strength strength) {
-        assert QuorumPolicy.isRead(groups, member -> tally.isAnswerCounted(groups, member));
+        assert tally.isRead(groups);
         boolean confirmed = strength == ReadTally.Strength.CONFIRMED_READ;
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
         rolledBack = isRolledBack();
@@ -256,7 +257,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     private OperationResult createResult(SignedRecord record, boolean confirmed) {
-        if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
+        // ResultTimeCheck decides about a record that is live by only one of the two times.
+        Clock clock = context.environment().clock();
+        if (VersionMemory.SeenVersion.of(record).liveUntilMillis()
+                <= Math.min(clock.getWallTimeMillis(), clock.getSystemTimeMillis())) {
             return new OperationResult.NotFound(confirmed);
         }
         try {

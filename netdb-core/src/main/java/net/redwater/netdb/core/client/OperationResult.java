@@ -65,7 +65,7 @@ public sealed interface OperationResult {
      * No quorum was reached in time. A publish may still have reached some replicas.
      *
      * @param lastKnown the newest live version that a lookup has seen, which may be outdated
-     * @param heldBySeniors the record of a publish that only the closest group has failed to save
+     * @param heldBySeniors the record of a publish that the seniors serve, although it does not count as saved
      */
     record Unavailable(
             String message,

@@ -5,8 +5,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Backoff;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +98,33 @@ final class PublishOperation implements StoreOperation.Listener {
             if (weakestResult instanceof OperationResult.Saved) {
                 backoff.reset();
             }
-            callback.accept(weakestResult);
+            callback.accept(
+                    weakestResult instanceof OperationResult.Saved ? checkFormerEpoch(weakestResult) : weakestResult);
         }
+    }
+
+    /**
+     * A jump of most clocks looks like a suspend of the network. If it is undone, readers return to the former epoch, and find an
+     * older version unless the record is stored there too (R3).
+     */
+    private OperationResult checkFormerEpoch(OperationResult saved) {
+        NetworkDefinition network = context.network();
+        RecordHeader header = record.getHeader();
+        long adjustmentMillis = context.environment()
+                .clock()
+                .getRecentAdjustmentMillis(network.parameters().getRetentionMillis(header.type()));
+        CryptoSuite crypto = context.environment().crypto();
+        if (adjustmentMillis <= 0
+                || network.getRoutingKeys(crypto, record)
+                        .contains(network.getRoutingKeyAt(
+                                crypto, record.getKey(), header.publishTimeMillis() - adjustmentMillis))) {
+            return saved;
+        }
+        return new OperationResult.Unavailable(
+                "the record is stored, but the network's time has advanced by " + adjustmentMillis / 1000
+                        + " s into another epoch; it does not count as saved until the former time's records have expired",
+                null,
+                record);
     }
 
     private static int rankResult(OperationResult result) {

@@ -107,7 +107,12 @@ final class ReadTally {
         // Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves.
         boolean plausible =
                 hasLiveRecord() || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(isCounted);
-        return plausible && QuorumPolicy.isRead(groups, isCounted) ? Strength.READ : Strength.NONE;
+        return plausible && isRead(groups) ? Strength.READ : Strength.NONE;
+    }
+
+    boolean isRead(ReplicaGroups groups) {
+        return QuorumPolicy.isRead(groups, member -> isAnswerCounted(groups, member))
+                || QuorumPolicy.isSingleGroupRead(groups, this::getReadyGroupMask);
     }
 
     /**
@@ -115,10 +120,16 @@ final class ReadTally {
      * shares this router's time (R6). By another time, the routing key may be of the wrong epoch, and a live record expired.
      */
     boolean isAnswerCounted(ReplicaGroups groups, Contact replica) {
+        int readyGroupMask = getReadyGroupMask(replica);
+        return readyGroupMask != 0 && groups.isAnswerCounted(replica.getPosition(), readyGroupMask);
+    }
+
+    private int getReadyGroupMask(Contact replica) {
         return replies.findReply(replica) instanceof DirectoryReply.Answer answer
-                && groups.isAnswerCounted(replica.getPosition(), answer.groupMask())
-                && isTimeShared(answer)
-                && !answer.stamp().isNewerThan(getNewestStamp());
+                        && isTimeShared(answer)
+                        && !answer.stamp().isNewerThan(getNewestStamp())
+                ? answer.groupMask()
+                : 0;
     }
 
     /** Returns whether {@code replica} has answered with another time than this router's, or with a record from its future. */

@@ -29,6 +29,9 @@ final class Republisher {
     private static final long MAX_RETRY_DELAY_MILLIS = 24_000;
     private static final long CHECK_INTERVAL_MILLIS = 5000;
 
+    /** Applies while the wall time is recently advanced, because the record is unreadable from the moment when that is undone. */
+    private static final long ADVANCED_CLOCK_CHECK_INTERVAL_MILLIS = 250;
+
     /**
      * A host learns of a new table or time from polls, which floodfills see. A random delay of more than the poll interval keeps
      * the time of the publish from identifying the poll, and from coinciding with the host's other services (R12).
@@ -133,13 +136,20 @@ final class Republisher {
     }
 
     private void scheduleCheck(SavedVersion version, boolean clockVerified) {
-        checkTimer = context.schedule(CHECK_INTERVAL_MILLIS, () -> checkSave(version, clockVerified));
+        boolean isAdvanced = context.environment()
+                        .clock()
+                        .getRecentAdjustmentMillis(
+                                context.network().parameters().getMaxRetentionMillis())
+                > context.network().parameters().maxClockSkewMillis();
+        checkTimer = context.schedule(
+                isAdvanced || version.isFutureDated() ? ADVANCED_CLOCK_CHECK_INTERVAL_MILLIS : CHECK_INTERVAL_MILLIS,
+                () -> checkSave(version, clockVerified));
     }
 
     private void checkSave(SavedVersion version, boolean clockWasVerified) {
         boolean clockVerified = context.environment().clock().isVerified();
         // The host may have been suspended for longer than the record lives, so the listener must get a current result.
-        if ((!clockVerified && !clockWasVerified) || version.haveEntryPointsExpired()) {
+        if ((!clockVerified && !clockWasVerified) || version.haveEntryPointsExpired() || version.isFutureDated()) {
             publishRecord();
             return;
         }

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.client;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the result of one lookup stand only if it is right by both the wall time and the system clock. Where the two differ, the
@@ -30,52 +31,80 @@ final class ResultTimeCheck {
                     ? unavailable.withLastKnown(live)
                     : new OperationResult.Unavailable(unavailable.message());
         }
+        long disputedMillis = clock.getDisputedOffsetMillis();
+        if (result instanceof OperationResult.Unavailable unavailable
+                && Math.abs(disputedMillis) > getMaxSkewMillis()) {
+            return new OperationResult.Unavailable(
+                    unavailable.message() + "; this router's time is " + formatOffset(disputedMillis)
+                            + ", and most floodfills have recently started or stepped their clocks");
+        }
         if (result instanceof OperationResult.NotFound notFound) {
             return checkAbsence(notFound);
         }
         return result instanceof OperationResult.Found found ? checkRecord(found) : result;
     }
 
+    /** The system clock decides expiry (promise 2). If it differs from the wall time by more than the skew, both must agree. */
     private OperationResult checkRecord(OperationResult.Found found) {
-        RecordBody liveBody = found.body().findLivePart(clock.getWallTimeMillis());
-        if (liveBody == null) {
-            // A service whose entry points have all expired is as unreachable as one whose record has.
-            return checkAbsence(new OperationResult.NotFound(found.confirmed()));
+        RecordBody body = findLivePart(found, clock.getSystemTimeMillis());
+        if (getExcessOffsetMillis() != 0) {
+            RecordBody wallBody = findLivePart(found, clock.getWallTimeMillis());
+            if ((body == null) != (wallBody == null)) {
+                return createFailure(body == null ? "the record has expired only by" : "the record is live only by");
+            }
+            body = getExcessOffsetMillis() < 0 ? wallBody : body;
         }
-        // Promise 2 allows no skew.
-        long systemMillis = clock.getSystemTimeMillis();
-        RecordBody body = liveBody.findLivePart(systemMillis);
-        if (body == null || found.record().getHeader().isExpired(systemMillis)) {
-            return createFailure("the record has expired only by");
-        }
-        // A newer version may be in a later epoch only, but never in an earlier one only (R3).
-        return compareEpochs() > 0
-                ? createFailure("the key is in a later epoch by")
-                : new OperationResult.Found(found.record(), body, found.confirmed());
+        // A service whose entry points have all expired is as unreachable as one whose record has.
+        return checkEpoch(
+                body == null
+                        ? new OperationResult.NotFound(found.confirmed())
+                        : new OperationResult.Found(found.record(), body, found.confirmed()));
+    }
+
+    private static @Nullable RecordBody findLivePart(OperationResult.Found found, long timeMillis) {
+        return found.record().getHeader().isExpired(timeMillis)
+                ? null
+                : found.body().findLivePart(timeMillis);
     }
 
     private OperationResult checkAbsence(OperationResult.NotFound notFound) {
-        long excessMillis = getExcessOffsetMillis();
         // A lookup saves the newest version before it ends (R2), also an expired one.
-        if (excessMillis < 0
-                && clock.getWallTimeMillis() + excessMillis
-                        < versionSlot.getHighestVersion().liveUntilMillis()) {
-            return createFailure("the record is live only by");
-        }
-        return compareEpochs() == 0 ? notFound : createFailure("the key is in another epoch by");
+        return getOffsetMillis() < 0
+                        && clock.getSystemTimeMillis()
+                                < versionSlot.getHighestVersion().liveUntilMillis()
+                ? createFailure("the record is live only by")
+                : checkEpoch(notFound);
     }
 
-    /** Compares the key's epoch by the system clock, give or take the skew, with the epoch that was read. */
-    private int compareEpochs() {
+    /** A newer version may be in a later epoch only, but never in an earlier one only (R3). */
+    private OperationResult checkEpoch(OperationResult result) {
+        int comparison = compareEpochs(getExcessOffsetMillis());
+        if (comparison > 0 || (comparison < 0 && result instanceof OperationResult.NotFound)) {
+            return createFailure("the key is in another epoch by");
+        }
+        long rewindMillis =
+                -clock.getRecentAdjustmentMillis(context.network().parameters().getMaxRetentionMillis());
+        return compareEpochs(Math.max(0, rewindMillis - getMaxSkewMillis())) > 0
+                ? new OperationResult.Unavailable("the network's time has been set back by " + rewindMillis / 1000
+                        + " s, and the key is in a later epoch by the former time")
+                : result;
+    }
+
+    /** Compares the key's epoch at {@code offsetMillis} from the wall time with the epoch that was read. */
+    private int compareEpochs(long offsetMillis) {
         return Long.compare(
-                context.network().epochSchedule().getEpoch(key, startWallMillis + getExcessOffsetMillis()),
+                context.network().epochSchedule().getEpoch(key, startWallMillis + offsetMillis),
                 context.network().epochSchedule().getEpoch(key, startWallMillis));
+    }
+
+    private long getMaxSkewMillis() {
+        return context.network().parameters().maxClockSkewMillis();
     }
 
     /** Returns how far the system clock is ahead of the wall time beyond the tolerated skew; negative if it is behind. */
     private long getExcessOffsetMillis() {
         long offsetMillis = getOffsetMillis();
-        long skewMillis = context.network().parameters().maxClockSkewMillis();
+        long skewMillis = getMaxSkewMillis();
         return offsetMillis - Math.max(-skewMillis, Math.min(skewMillis, offsetMillis));
     }
 
@@ -84,8 +113,11 @@ final class ResultTimeCheck {
     }
 
     private OperationResult createFailure(String finding) {
-        long offsetMillis = getOffsetMillis();
-        return new OperationResult.Unavailable(finding + " the system clock, which is " + Math.abs(offsetMillis) / 1000
-                + (offsetMillis < 0 ? " s behind" : " s ahead of") + " the network's; correct the system time");
+        return new OperationResult.Unavailable(finding + " the system clock, which is "
+                + formatOffset(getOffsetMillis()) + "; correct the system time");
+    }
+
+    private static String formatOffset(long offsetMillis) {
+        return Math.abs(offsetMillis) / 1000 + (offsetMillis < 0 ? " s behind" : " s ahead of") + " the network's";
     }
 }

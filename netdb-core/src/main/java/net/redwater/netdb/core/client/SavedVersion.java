@@ -15,6 +15,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 final class SavedVersion {
     private final ClientContext context;
     private final RecordBody body;
+    private final long publishTimeMillis;
     private final long wallOriginMillis;
     private final Map<RoutingKey, List<Contact>> replicasByRoutingKey = new LinkedHashMap<>();
     private FloodfillTable checkedTable;
@@ -22,6 +23,7 @@ final class SavedVersion {
     SavedVersion(ClientContext context, SignedRecord record, RecordBody body) {
         this.context = context;
         this.body = body;
+        publishTimeMillis = record.getHeader().publishTimeMillis();
         wallOriginMillis = getWallOriginMillis();
         checkedTable = context.membership().getTable();
         for (RoutingKey routingKey :
@@ -33,6 +35,13 @@ final class SavedVersion {
 
     boolean haveEntryPointsExpired() {
         return body.findLivePart(context.environment().clock().getWallTimeMillis()) == null;
+    }
+
+    /** Returns whether the wall time has been set back so far that readers refuse the record, or read an earlier epoch. */
+    boolean isFutureDated() {
+        return publishTimeMillis
+                > context.environment().clock().getPublishTimeMillis()
+                        + context.network().parameters().maxClockSkewMillis();
     }
 
     /** Returns whether the wall time has been adjusted so far that readers may refuse the record's times. */

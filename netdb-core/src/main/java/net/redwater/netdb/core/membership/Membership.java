@@ -191,7 +191,9 @@ public final class Membership implements MembershipView, RequestHandler {
                 state == FloodfillState.CANDIDATE ? getProbationLeftMillis() : 0,
                 getCandidatePositions(),
                 context.clockOffsets().getMedianMillis().stream()
-                        .map(offset -> offset - context.clock().getCorrectionMillis())
+                        .map(offset -> offset
+                                + context.clock().getDisputedOffsetMillis()
+                                - context.clock().getCorrectionMillis())
                         .findFirst());
     }
 
@@ -311,6 +313,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 enrollment.isOptedOut() || findSettingsMismatch() != null,
                 context.clock().getSystemTimeMillis(),
                 context.clock().isSystemClockVerified(),
+                context.clock().getContinuousMillis(),
                 enrollment.getClaimedId(),
                 gossipChecksum);
         request.reply(reply.encode(), null);

@@ -54,6 +54,7 @@ public final class RouterNode {
     private final RecordKey routerKey;
     private final Interceptors interceptors;
     private final Exchange exchange;
+    private final NetworkClock clock;
     private final Membership membership;
     private final FloodfillServer floodfillServer;
     private final ClientFactory clientFactory;
@@ -69,7 +70,7 @@ public final class RouterNode {
             RouterIdentity identity,
             NodeOptions options,
             Interceptors interceptors) {
-        NetworkClock clock = new NetworkClock(systemEnvironment.clock(), systemEnvironment.scheduler());
+        clock = new NetworkClock(systemEnvironment.clock(), systemEnvironment.scheduler());
         Environment hostEnvironment = systemEnvironment.withClock(clock);
         NetworkParameters parameters = network.parameters();
         Environment metered = WorkMetrics.meterEnvironment(hostEnvironment);
@@ -147,6 +148,9 @@ public final class RouterNode {
         }
         membership.start();
         floodfillServer.start(isFirstStart);
+        getStoredRecords()
+                .values()
+                .forEach(record -> clock.recordStoredTime(record.getHeader().publishTimeMillis()));
         presence.start();
     }
 

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * Which sets of a key's replicas make a save or a read (R4 to R6). Lookups, publishes and catch-up all decide by these pure
@@ -33,6 +34,24 @@ public final class QuorumPolicy {
             return !members.isEmpty() && members.stream().allMatch(answered);
         }
         return !isSave(groups, answered.negate());
+    }
+
+    /**
+     * Returns whether the answers make a read if each counts only in the groups in which its replica is ready. A save has half of
+     * each group, so a majority of one group suffices, also while its members catch up in the other (R7).
+     *
+     * @param readyGroupMasks the groups in which a member's answer is ready, or 0 if it has not answered
+     */
+    public static boolean isSingleGroupRead(ReplicaGroups groups, ToIntFunction<Contact> readyGroupMasks) {
+        return groups.getMembers().size() >= MIN_REPLICA_COUNT
+                && (hasReadyMajority(groups.closest(), ReplicaGroups.CLOSEST_GROUP, readyGroupMasks)
+                        || hasReadyMajority(groups.senior(), ReplicaGroups.SENIOR_GROUP, readyGroupMasks));
+    }
+
+    private static boolean hasReadyMajority(
+            List<Contact> group, int groupMask, ToIntFunction<Contact> readyGroupMasks) {
+        return new Quorum(group, group.size() / 2 + 1)
+                .isMet(member -> (readyGroupMasks.applyAsInt(member) & groupMask) != 0);
     }
 
     /** Returns whether the save also holds against liars and against Sybils that own the closest group (R4). */

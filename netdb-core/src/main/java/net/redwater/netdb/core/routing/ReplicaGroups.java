@@ -10,8 +10,11 @@ import net.redwater.netdb.core.record.RecordKey;
 public record ReplicaGroups(List<Contact> closest, List<Contact> senior) {
     public static final int GROUP_SIZE = 8;
 
+    public static final int CLOSEST_GROUP = 1;
+    public static final int SENIOR_GROUP = 2;
+
     /** The {@link #getGroupMask group mask} of a member of both groups. */
-    public static final int ALL_GROUPS = 3;
+    public static final int ALL_GROUPS = CLOSEST_GROUP | SENIOR_GROUP;
 
     private static final int WITNESS_COUNT = 4;
 
@@ -40,7 +43,8 @@ public record ReplicaGroups(List<Contact> closest, List<Contact> senior) {
 
     /** Returns the groups that have the floodfill at {@code position}: bit 0 for the closest group, bit 1 for the senior one. */
     public int getGroupMask(long position) {
-        return (hasPosition(closest, position) ? 1 : 0) | (hasPosition(senior, position) ? 2 : 0);
+        return (hasPosition(closest, position) ? CLOSEST_GROUP : 0)
+                | (hasPosition(senior, position) ? SENIOR_GROUP : 0);
     }
 
     /**

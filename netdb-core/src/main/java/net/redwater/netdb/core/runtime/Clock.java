@@ -26,6 +26,16 @@ public interface Clock {
         return getWallTimeMillis();
     }
 
+    /** Returns by how much a verified wall time has moved, or 0 if it has not moved in the last {@code windowMillis} of running time. */
+    default long getRecentAdjustmentMillis(long windowMillis) {
+        return 0;
+    }
+
+    /** Returns how far the wall time is ahead of a time that most floodfills show and this router has refused; else 0. */
+    default long getDisputedOffsetMillis() {
+        return 0;
+    }
+
     /** Returns whether peers have confirmed the wall time since the start and since the latest step or suspend. */
     default boolean isVerified() {
         return true;

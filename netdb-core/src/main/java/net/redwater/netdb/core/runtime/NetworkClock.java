@@ -33,6 +33,17 @@ public final class NetworkClock implements Clock, Scheduler {
     /** The sum of the steps since the latest verification. */
     private long unverifiedStepMillis;
 
+    /** The running time at the start or at the latest step. */
+    private long continuousSinceMillis;
+
+    /** The sum of the adjustments since {@link #acceptAdjustments}. */
+    private long recentAdjustmentMillis;
+
+    /** The running time of the latest change of that sum. */
+    private long adjustmentTimeMillis;
+
+    private long disputedOffsetMillis;
+    private long storedTimeMillis = Long.MIN_VALUE;
     private long suspendedMillis;
     private long publishShiftMillis;
     private int revision;
@@ -42,6 +53,7 @@ public final class NetworkClock implements Clock, Scheduler {
         this.hostClock = hostClock;
         this.hostScheduler = hostScheduler;
         systemOriginMillis = hostClock.getWallTimeMillis() - hostClock.getMonotonicMillis();
+        continuousSinceMillis = getRunningMillis();
     }
 
     /** Sets the task that is scheduled when a step or a suspend is detected. */
@@ -63,6 +75,7 @@ public final class NetworkClock implements Clock, Scheduler {
         if (Math.abs(stepMillis) >= MIN_STEP_MILLIS) {
             correctionMillis -= stepMillis;
             unverifiedStepMillis += stepMillis;
+            continuousSinceMillis = getRunningMillis();
             verified = false;
             revision++;
             hostScheduler.schedule(0, stepListener);
@@ -113,6 +126,39 @@ public final class NetworkClock implements Clock, Scheduler {
         return revision;
     }
 
+    /** Returns the running time since the start or the latest step of the system clock. */
+    public long getContinuousMillis() {
+        getSystemTimeMillis();
+        return getRunningMillis() - continuousSinceMillis;
+    }
+
+    @Override
+    public long getRecentAdjustmentMillis(long windowMillis) {
+        return getRunningMillis() - adjustmentTimeMillis < windowMillis ? recentAdjustmentMillis : 0;
+    }
+
+    /** Notes a wall time from before this process. If the first verified time is earlier, that counts as an adjustment. */
+    public void recordStoredTime(long wallMillis) {
+        storedTimeMillis = Math.max(storedTimeMillis, wallMillis);
+    }
+
+    /** Makes the current wall time the reference of {@link #getRecentAdjustmentMillis}, or once a later stored time. */
+    public void acceptAdjustments() {
+        long wallMillis = getWallTimeMillis();
+        recentAdjustmentMillis = wallMillis - Math.max(wallMillis, storedTimeMillis);
+        adjustmentTimeMillis = getRunningMillis();
+        storedTimeMillis = Long.MIN_VALUE;
+    }
+
+    @Override
+    public long getDisputedOffsetMillis() {
+        return disputedOffsetMillis;
+    }
+
+    public void setDisputedOffsetMillis(long offsetMillis) {
+        disputedOffsetMillis = offsetMillis;
+    }
+
     /** Sets the publish time minus the wall time. */
     public void setPublishShiftMillis(long shiftMillis) {
         publishShiftMillis = shiftMillis;
@@ -130,6 +176,8 @@ public final class NetworkClock implements Clock, Scheduler {
         verified = true;
         if (wallMillis != 0) {
             correctionMillis += wallMillis;
+            recentAdjustmentMillis += wallMillis;
+            adjustmentTimeMillis = getRunningMillis();
             revision++;
         }
         if (elapsedMillis > 0) {

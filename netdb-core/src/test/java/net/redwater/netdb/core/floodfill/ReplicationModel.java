@@ -165,6 +165,10 @@ final class ReplicationModel {
     private final int[][] groupMasks;
     private final boolean[][] saveMasks;
     private final boolean[][] readMasks;
+
+    /** By table, group and set of replicas, whether they make a read if they are ready in that group alone. */
+    private final boolean[][][] groupReadMasks;
+
     private final Map<State, Step> steps = new HashMap<>();
     private final Queue<State> queue = new ArrayDeque<>();
 
@@ -180,12 +184,18 @@ final class ReplicationModel {
         groupMasks = new int[tables.size()][replicaCount];
         saveMasks = new boolean[tables.size()][1 << replicaCount];
         readMasks = new boolean[tables.size()][1 << replicaCount];
+        groupReadMasks = new boolean[tables.size()][2][1 << replicaCount];
         for (int table = 0; table < tables.size(); table++) {
             ReplicaGroups groups = getGroups(table);
             Arrays.setAll(groupMasks[table], groups::getGroupMask);
             for (int mask = 0; mask < 1 << replicaCount; mask++) {
                 saveMasks[table][mask] = isSave(groups, toPredicate(mask));
                 readMasks[table][mask] = isRead(groups, toPredicate(mask));
+                Predicate<Contact> answered = toPredicate(mask);
+                for (int groupMask : List.of(ReplicaGroups.CLOSEST_GROUP, ReplicaGroups.SENIOR_GROUP)) {
+                    groupReadMasks[table][groupMask - 1][mask] =
+                            QuorumPolicy.isSingleGroupRead(groups, member -> answered.test(member) ? groupMask : 0);
+                }
             }
         }
         hasFalseExpiry = canReaderExpireSave();
@@ -253,8 +263,16 @@ final class ReplicationModel {
                 && IntStream.rangeClosed(state.oldestTable, state.newestTable).anyMatch(table -> {
                     int answerMask = selectReplicas(
                             index -> !state.replicas.get(index).holds && isCounted(state, index, table, false, false));
-                    return readMasks[table][answerMask];
+                    return readMasks[table][answerMask]
+                            || hasStaleGroupRead(state, table, ReplicaGroups.CLOSEST_GROUP)
+                            || hasStaleGroupRead(state, table, ReplicaGroups.SENIOR_GROUP);
                 });
+    }
+
+    private boolean hasStaleGroupRead(State state, int table, int groupMask) {
+        int answerMask = selectReplicas(index -> !state.replicas.get(index).holds
+                && (getReadyGroupMask(state, index, table, false, false) & groupMask) != 0);
+        return groupReadMasks[table][groupMask - 1][answerMask];
     }
 
     private void addTableSteps(State state) {
@@ -661,13 +679,19 @@ final class ReplicationModel {
         return groupMask;
     }
 
-    private boolean isCounted(State state, int index, int table, boolean includesFormerRanges, boolean trustsKeptDisk) {
+    private int getReadyGroupMask(
+            State state, int index, int table, boolean includesFormerRanges, boolean trustsKeptDisk) {
         int groupMask = getRangeMask(state, index, includesFormerRanges, trustsKeptDisk);
         for (ModelGap gap : state.replicas.get(index).gaps) {
             boolean isBeforeShrinking =
                     gap.firstSource < gap.tableIndex && hasShrunk(gap.tableIndex) && table < gap.tableIndex;
             groupMask &= isBeforeShrinking || (gap.isRestart && trustsKeptDisk) ? -1 : ~gap.groupMask;
         }
+        return groupMask;
+    }
+
+    private boolean isCounted(State state, int index, int table, boolean includesFormerRanges, boolean trustsKeptDisk) {
+        int groupMask = getReadyGroupMask(state, index, table, includesFormerRanges, trustsKeptDisk);
         return rules.contains(Rule.ANSWER_STATES_ITS_GROUPS)
                 ? getGroups(table).isAnswerCounted(index, groupMask)
                 : groupMask != 0;

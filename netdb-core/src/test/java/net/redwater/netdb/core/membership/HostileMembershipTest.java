@@ -47,7 +47,7 @@ class HostileMembershipTest {
                 recipients.add(request.getSource());
             }
             request.reply(
-                    new ProbeReply(false, cluster.getWallMillis(), true, 0, 1).encode(),
+                    new ProbeReply(false, cluster.getWallMillis(), true, Long.MAX_VALUE, 0, 1).encode(),
                     probe ? null : gossip.encode());
         };
         cluster.getRouters(0, 3)
@@ -188,7 +188,14 @@ class HostileMembershipTest {
     private byte[] announceLive(MembershipRouter router, Member member) {
         router.overrideHandler(
                 request -> request.reply(
-                        new ProbeReply(false, cluster.getWallMillis(), true, member.computeId(crypto), 0).encode(),
+                        new ProbeReply(
+                                        false,
+                                        cluster.getWallMillis(),
+                                        true,
+                                        Long.MAX_VALUE,
+                                        member.computeId(crypto),
+                                        0)
+                                .encode(),
                         null),
                 MembershipMessage.PROBE);
         List<Response.Reply> replies = new ArrayList<>();

@@ -91,7 +91,7 @@ class MembershipFormatTest {
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
                 2,
                 new HotKeyList(Map.of((int) first & ~3, (int) second & 3)));
-        ProbeReply reply = new ProbeReply(flag, millis, !flag, first, second);
+        ProbeReply reply = new ProbeReply(flag, millis, !flag, first ^ second, first, second);
         Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)));
 
         assertThat(Vote.decode(vote.encode())).isEqualTo(vote);

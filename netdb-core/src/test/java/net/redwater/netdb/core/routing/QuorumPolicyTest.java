@@ -104,6 +104,22 @@ class QuorumPolicyTest {
     }
 
     @Test
+    void majorityOfOneGroupIsAReadOnlyIfItIsReadyInThatGroup() {
+        ReplicaGroups groups = new Layout(8, 8).createGroups();
+
+        for (int groupMask : List.of(ReplicaGroups.CLOSEST_GROUP, ReplicaGroups.SENIOR_GROUP)) {
+            assertThat(QuorumPolicy.isSingleGroupRead(groups, member -> member.getPosition() < 5 ? groupMask : 0))
+                    .isTrue();
+            assertThat(QuorumPolicy.isSingleGroupRead(groups, member -> member.getPosition() < 4 ? groupMask : 0))
+                    .isFalse();
+        }
+        assertThat(QuorumPolicy.isSingleGroupRead(
+                        groups,
+                        member -> member.getPosition() < 4 ? ReplicaGroups.CLOSEST_GROUP : ReplicaGroups.SENIOR_GROUP))
+                .isFalse();
+    }
+
+    @Test
     void tableOfFewerThanThreeSavesNothingAndIsReadOnlyFromAllMembers() {
         ReplicaGroups pair = new Layout(2, 2).createGroups();
 

@@ -32,8 +32,7 @@ final class AnswerChecker {
         if (!lookup.isAnswer()) {
             return;
         }
-        Operation save = key.retainIfLive(
-                key.findNewestSave(lookup.startMicros() - allowanceMicros), lookup, truth.getClockBounds());
+        Operation save = key.retainIfLive(key.findNewestSave(lookup.startMicros() - allowanceMicros), lookup, truth);
         if (save != null) {
             checkAnswer(lookup, save, key);
         }
@@ -44,8 +43,7 @@ final class AnswerChecker {
         if (publish.outcome().isFailure()) {
             return;
         }
-        Operation save = key.retainIfLive(
-                key.findNewestSave(publish.startMicros() - allowanceMicros), publish, truth.getClockBounds());
+        Operation save = key.retainIfLive(key.findNewestSave(publish.startMicros() - allowanceMicros), publish, truth);
         if (save != null && ServiceKeys.isLaterDelegation(save.version(), publish.version())) {
             checkAnswer(publish, save, key);
         }
@@ -63,11 +61,7 @@ final class AnswerChecker {
         if (operation.version() >= save.version()) {
             return;
         }
-        if (operation.outcome() != Outcome.REJECTED
-                && replicaSets.stream()
-                        .anyMatch(replicas -> isDestroyed(save, replicas, period, operation)
-                                || (hasUndetectableRollback(save, replicas, period)
-                                        && !isStillSaved(save, replicas, period, operation)))) {
+        if (operation.outcome() != Outcome.REJECTED && isSaveLost(operation, save, key)) {
             report.incrementCount(CheckCount.ANSWERS_AFTER_DATA_LOSS);
         } else {
             String problem = operation.isFound()
@@ -75,6 +69,15 @@ final class AnswerChecker {
                     : "false " + operation.outcome().getStatus();
             findings.addOperation(FindingKind.WRONG_ANSWER, problem, operation, save);
         }
+    }
+
+    /** Returns whether no replica can know of {@code save} any more at the time of {@code operation}. */
+    boolean isSaveLost(Operation operation, Operation save, KeyHistory key) {
+        Period period = new Period(save.startMicros() - allowanceMicros, operation.endMicros() + allowanceMicros);
+        return key.getReplicaSets(operation).stream()
+                .anyMatch(replicas -> isDestroyed(save, replicas, period, operation)
+                        || (hasUndetectableRollback(save, replicas, period)
+                                && !isStillSaved(save, replicas, period, operation)));
     }
 
     /** Returns whether enough disks for a save are gone, and no remaining replica is known to hold the record. */

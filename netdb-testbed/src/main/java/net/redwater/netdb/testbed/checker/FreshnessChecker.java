@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
 import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
@@ -26,21 +27,25 @@ final class FreshnessChecker {
     /** Returns the save that {@code lookup} had to return or exceed, or null if the key had no live record. If {@code
      * overloaded}, its result is a BUSY that overload excuses. */
     @Nullable
-    Operation checkLookup(Operation lookup, KeyHistory key, boolean overloaded) {
+    Operation checkLookup(Operation lookup, KeyHistory key, boolean overloaded, boolean acceptedVersionLost) {
         checkConfirmedRead(lookup, key);
-        Operation save = key.retainIfLive(
-                key.findNewestServedVersion(lookup.startMicros() - allowanceMicros), lookup, truth.getClockBounds());
+        Operation save =
+                key.retainIfLive(key.findNewestServedVersion(lookup.startMicros() - allowanceMicros), lookup, truth);
         LookupPrecondition precondition = new LookupPrecondition(truth, lookup, allowanceMicros);
-        Operation requiredSave = key.retainIfLive(precondition.findRequiredSave(key), lookup, truth.getClockBounds());
+        Operation requiredSave = key.retainIfLive(precondition.findRequiredSave(key), lookup, truth);
+        boolean excused = overloaded
+                || (lookup.outcome().isFailure()
+                        && lookup.outcome() != Outcome.REJECTED
+                        && key.isNewestVersionFutureDated(lookup, truth));
         if (requiredSave != null
-                && !overloaded
+                && !excused
                 && key.getReplicaSets(lookup).stream()
                         .allMatch(replicas -> precondition.holdsForReplicas(replicas, requiredSave))
                 && precondition.holdsForReader()) {
             checkLiveKeyLookup(lookup, requiredSave, true);
             return save;
         }
-        if (!overloaded) {
+        if (!excused && !(acceptedVersionLost && save != null)) {
             availability.checkLookup(lookup, key, save);
         }
         if (!truth.isConnected(lookup)) {
@@ -72,8 +77,8 @@ final class FreshnessChecker {
     }
 
     private void checkConfirmedRead(Operation lookup, KeyHistory key) {
-        Operation save = key.retainIfLive(
-                key.findNewestConfirmedSave(lookup.startMicros() - allowanceMicros), lookup, truth.getClockBounds());
+        Operation save =
+                key.retainIfLive(key.findNewestConfirmedSave(lookup.startMicros() - allowanceMicros), lookup, truth);
         if (save == null || !lookup.outcome().isConfirmed()) {
             return;
         }

@@ -64,6 +64,38 @@ final class GroundTruth {
         return estimator.findMajorityOutageTime(startMicros, endMicros) != FaultInterval.NEVER;
     }
 
+    /** Returns whether half of the floodfills or more have a wrong clock during {@code operation}, and its router has one too. */
+    boolean sharesMajorityClockError(Operation operation) {
+        long startMicros = operation.startMicros();
+        long endMicros = operation.endMicros();
+        if (!getRouter(operation.routerIndex()).hasWrongClock(startMicros, endMicros)) {
+            return false;
+        }
+        List<RouterTimeline> table = getRouters().stream()
+                .filter(router -> router.isListedAt(startMicros))
+                .toList();
+        return 2
+                        * table.stream()
+                                .filter(floodfill -> floodfill.hasWrongClock(startMicros, endMicros))
+                                .count()
+                >= table.size();
+    }
+
+    /** Returns whether a majority's clock error may have dated the record of {@code publish} beyond the skew after {@code wallMillis}. */
+    boolean isFutureDated(Operation publish, long wallMillis) {
+        return (publish.getEndWallTimeMillis() > wallMillis + clockBounds.maxErrorMillis()
+                        || spansClockCorrection(publish))
+                && sharesMajorityClockError(publish);
+    }
+
+    /** Returns whether its router's wrong clock is corrected during {@code publish}. The history then lacks the time by which it signed. */
+    boolean spansClockCorrection(Operation publish) {
+        return getRouter(publish.routerIndex())
+                .hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                        && publish.startMicros() <= fault.untilMicros()
+                        && fault.untilMicros() <= publish.endMicros());
+    }
+
     /** Returns whether over two thirds of the floodfills restarted within {@code windowMicros} of {@code restartMicros}. */
     boolean isNetworkRestart(long restartMicros, long windowMicros) {
         List<RouterTimeline> table = getRouters().stream()

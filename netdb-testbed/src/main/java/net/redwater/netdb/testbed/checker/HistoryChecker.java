@@ -90,7 +90,11 @@ public final class HistoryChecker {
         if (overloaded) {
             report.incrementCount(CheckCount.OVERLOAD_REFUSALS);
         }
-        statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded));
+        // Promise 2 forbids any answer to a reader that has seen a version which the replicas have lost since.
+        Operation acceptedPublish =
+                lookup.outcome() == Outcome.UNAVAILABLE ? integrity.findAcceptedPublish(lookup, key) : null;
+        boolean acceptedVersionLost = acceptedPublish != null && answers.isSaveLost(lookup, acceptedPublish, key);
+        statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded, acceptedVersionLost));
     }
 
     private void checkPublish(Operation publish, AnswerChecker answers, OverloadModel overload) {

@@ -52,6 +52,15 @@ final class IntegrityChecker {
         }
     }
 
+    /** Returns the publish of the newest version that the reader has accepted for the key of {@code lookup}, or null. */
+    @Nullable
+    Operation findAcceptedPublish(Operation lookup, KeyHistory key) {
+        Operation previous = newestAnswers.get(lookup.key());
+        return previous == null || reader.losesDisk(previous.endMicros(), lookup.endMicros())
+                ? null
+                : key.findPublish(previous.version());
+    }
+
     private @Nullable String findProblem(Operation lookup, KeyHistory key, @Nullable Operation publish) {
         if (publish == null
                 ? !mayBeUnrecorded(lookup, key)

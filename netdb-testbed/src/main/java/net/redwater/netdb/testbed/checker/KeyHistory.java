@@ -90,11 +90,15 @@ final class KeyHistory {
 
     /**
      * Returns {@code save} if it is unexpired when {@code lookup} ends, or else null. A publisher whose clock stepped back
-     * can replace it with a version that expires earlier; the key then has no live record either.
+     * can replace it with a version that expires earlier; the key then has no live record either. A clock error beyond the
+     * tolerated one counts only for a reader or a publisher that shares it with half of the floodfills.
      */
     @Nullable
-    Operation retainIfLive(@Nullable Operation save, Operation lookup, ClockBounds clocks) {
-        long cutoffMillis = clocks.getExpiryCutoffMillis(lookup);
+    Operation retainIfLive(@Nullable Operation save, Operation lookup, GroundTruth truth) {
+        ClockBounds clocks = truth.getClockBounds();
+        long cutoffMillis = !lookup.isFound() && truth.sharesMajorityClockError(lookup)
+                ? Math.max(clocks.getExpiryCutoffMillis(lookup), lookup.getEndWallTimeMillis())
+                : clocks.getExpiryCutoffMillis(lookup);
         if (save == null || save.expiresAtMillis() <= cutoffMillis) {
             return null;
         }
@@ -102,10 +106,24 @@ final class KeyHistory {
                 && publishesByVersion.headMap(save.version()).values().stream()
                         .flatMap(List::stream)
                         .anyMatch(newer -> newer.startMicros() <= lookup.endMicros()
-                                && clocks.getExpiryMillis(newer) <= cutoffMillis
-                                && clocks.getExpiryMillis(newer)
-                                        > newer.startMicros() / 1000 - clocks.maxErrorMillis());
+                                && (clocks.getExpiryMillis(newer) <= cutoffMillis
+                                        || (newer.outcome().isFailure()
+                                                && truth.spansClockCorrection(newer)
+                                                && truth.sharesMajorityClockError(newer)))
+                                && (clocks.getExpiryMillis(newer) > newer.startMicros() / 1000 - clocks.maxErrorMillis()
+                                        || truth.sharesMajorityClockError(newer)));
         return replacedByExpired ? null : save;
+    }
+
+    /**
+     * Returns whether the newest version before the end of {@code lookup}, or the newest save before its start, is dated beyond the
+     * skew in the reader's future, because its publisher shared a clock error with half of the floodfills. No reader may accept it.
+     */
+    boolean isNewestVersionFutureDated(Operation lookup, GroundTruth truth) {
+        return Stream.of(
+                        findNewest(publish -> publish.startMicros() <= lookup.endMicros()),
+                        findNewestSave(lookup.startMicros()))
+                .anyMatch(publish -> publish != null && truth.isFutureDated(publish, lookup.getStartWallTimeMillis()));
     }
 
     /** Returns the neighborhood in which a router whose clock shows {@code wallTimeMillis} looks for the key. */
@@ -116,7 +134,8 @@ final class KeyHistory {
     /** Returns the neighborhoods of all epochs between the start of {@code save} and its record's expiry. */
     List<Neighborhood> getNeighborhoods(Operation save) {
         return LongStream.rangeClosed(
-                        keySpace.getEpoch(key, save.getStartWallTimeMillis()),
+                        // A publisher whose system clock is behind signs by the floodfills' time.
+                        keySpace.getEpoch(key, Math.max(save.getStartWallTimeMillis(), save.startMicros() / 1000)),
                         keySpace.getEpoch(key, save.expiresAtMillis()))
                 .mapToObj(this::getNeighborhood)
                 .toList();

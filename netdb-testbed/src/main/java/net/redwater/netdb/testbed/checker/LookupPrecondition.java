@@ -83,7 +83,8 @@ final class LookupPrecondition {
                         && replicas.isCatchUpBlocked(truth, replica, ambiguousSinceMicros, startMicros));
         long removedSinceMicros = REFUSALS.contains(lookup.outcome())
                         && neighborhood.mayHaveRemoval(ambiguousSinceMicros, save.startMicros())
-                ? ambiguousSinceMicros
+                // A disk that was lost earlier is no source either, unless all replicas have recovered since.
+                ? Math.min(ambiguousSinceMicros, replicas.findLastRecovery(startMicros))
                 : save.startMicros();
         // A reader that is cut off keeps the table of that moment (R15).
         return neighborhood.isBelowOneThird(unavailable, Math.min(cutOffMicros, startMicros), startMicros, endMicros)

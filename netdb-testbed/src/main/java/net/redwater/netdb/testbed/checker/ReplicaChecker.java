@@ -89,6 +89,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         Operation save = key.findNewestSave(windowStartMicros);
         if (save == null
                 || save.expiresAtMillis() <= held.wallTimeMillis()
+                || truth.isFutureDated(save, held.wallTimeMillis())
                 || !key.getNeighborhoods(save).contains(held.neighborhood())
                 || !couldObtainRecord(held, save, windowStartMicros)) {
             return;

@@ -26,6 +26,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Defects that generated scenarios found, reduced so that they do not depend on a seed. */
 class ExplorationRegressionTest {
+    /** In 682 and 842, replicas of the closest group are catching up as seniors. In 1264, a minority's clocks are 50 s behind. */
+    @ParameterizedTest
+    @ValueSource(longs = {682, 842, 1264})
+    void scenarioWithFormerlyFailedLookupsHasNoViolation(long seed) {
+        assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
+    }
+
     @Test
     void floodfillThatRestartsAfterItsRemovalStillHoldsItsRecords() {
         SimulatedNetwork network = SimulatedNetwork.builder().start();

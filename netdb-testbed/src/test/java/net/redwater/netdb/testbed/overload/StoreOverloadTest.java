@@ -131,8 +131,8 @@ class StoreOverloadTest {
                         fixture,
                         replica,
                         flood.confirmations.keySet().iterator().next()))
-                .as("reply for a key that it never acknowledged")
-                .isEqualTo(new DirectoryReply.Answer(VersionStamp.NONE, 0));
+                .as("reply for a key that its peers hold, which it may have acknowledged before a rollback")
+                .isEqualTo(new DirectoryReply.NotReady());
     }
 
     @Test

@@ -82,6 +82,9 @@ class ClockFaultTest {
         network.advanceTime(11 * MINUTE_MILLIS + 5000);
         assertUnavailable(reader.lookup(service.address()), "behind the network's");
         network.advanceTime(MINUTE_MILLIS);
+        // The record is live by the system clock for one more minute.
+        assertUnavailable(reader.lookup(service.address()), "behind the network's");
+        network.advanceTime(MINUTE_MILLIS);
         assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.NotFound.class);
     }
 

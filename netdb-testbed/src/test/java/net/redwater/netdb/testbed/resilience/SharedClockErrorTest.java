@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -81,6 +82,80 @@ class SharedClockErrorTest {
     void readerThatAllFloodfillsOutvoteGetsNoWrongAnswer(long stepMillis) {
         stepClocks(floodfills, stepMillis);
         assertNoWrongAnswerFor(2 * MINUTE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MILLIS, -HOUR_MILLIS})
+    void readerKeepsItsVerifiedTimeWhileAllFloodfillsStep(long stepMillis) {
+        stepClocks(floodfills, stepMillis);
+        network.advanceTime(MINUTE_MILLIS);
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis());
+
+        stepClocks(floodfills, -stepMillis);
+        network.advanceTime(5000);
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void readerFollowsFloodfillsWhoseClocksHaveRunForLongerThanTheDifference() {
+        stepClocks(floodfills, 3 * MINUTE_MILLIS);
+        network.advanceTime(4 * MINUTE_MILLIS);
+
+        assertThat(reader.getNode().getClock().getWallTimeMillis() - network.getTimeMillis())
+                .isBetween(179_000L, 181_000L);
+    }
+
+    @Test
+    void recordThatIsLiveByTheSystemClockIsNotReportedMissing() {
+        stepClocks(floodfills, 3 * MINUTE_MILLIS);
+        network.advanceTime(10 * MINUTE_MILLIS + 15_000);
+
+        assertNoWrongAnswerFor(20_000);
+    }
+
+    /** The step leads to an epoch in which the record was never stored. A restarted floodfill knows of it only by its records. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backwardStepOfAllClocksGivesNoFalseNotFound(boolean restarts) {
+        stepClocks(network.getRouters(), -48 * HOUR_MILLIS);
+        SimulatedRouter floodfill = floodfills.get(0);
+        if (restarts) {
+            floodfill.start();
+        }
+        network.advanceTime(MINUTE_MILLIS);
+
+        assertThat(floodfill.lookup(service.address()))
+                .isInstanceOfSatisfying(
+                        OperationResult.Unavailable.class,
+                        unavailable -> assertThat(unavailable.message()).contains("set back"));
+    }
+
+    @Test
+    void futureDatedRecordIsReplacedSecondsAfterTheClocksAreCorrected() {
+        network.getRouter(20).getPublisher(service).keepAlive(() -> body, new PublicationListener() {});
+        network.advanceTime(5000);
+        stepClocks(network.getRouters(), HOUR_MILLIS);
+        network.advanceTime(MINUTE_MILLIS);
+        stepClocks(network.getRouters(), -HOUR_MILLIS);
+        network.advanceTime(5000);
+
+        assertThat(floodfills.get(0).getNode().getStoredRecords().values())
+                .filteredOn(record -> record.getKey().equals(service.address().getKey()))
+                .anySatisfy(record -> assertThat(
+                                network.getTimeMillis() - record.getHeader().publishTimeMillis())
+                        .isBetween(-2000L, 5000L));
+    }
+
+    @Test
+    void publishInALaterEpochIsNotSavedWhileTheStepMayBeUndone() {
+        stepClocks(network.getRouters(), 48 * HOUR_MILLIS);
+        network.advanceTime(MINUTE_MILLIS);
+        ServiceRecord update = network.createRecord();
+
+        assertThat(network.getRouter(20).publish(service, update)).isInstanceOf(OperationResult.Unavailable.class);
+        assertFound(reader, service, update);
+        network.advanceTime(13 * MINUTE_MILLIS);
+        assertSaved(network.getRouter(20), service, network.createRecord());
     }
 
     @Test

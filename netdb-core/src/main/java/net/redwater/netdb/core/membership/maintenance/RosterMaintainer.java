@@ -219,7 +219,10 @@ public final class RosterMaintainer {
             updateContact(reply != null);
             if (reply != null) {
                 heartbeatReplyMillis = context.getMonotonicMillis();
-                context.clockOffsets().addHeartbeatSample(sendWallMillis - reply.wallMillis());
+                long offsetMillis = sendWallMillis - reply.wallMillis();
+                if (reply.clockVerified() || context.isOffsetTolerable(offsetMillis)) {
+                    context.clockOffsets().addHeartbeatSample(offsetMillis);
+                }
                 gossip.pullIfDifferent(peer, reply.gossipChecksum());
             }
         });

@@ -1,6 +1,10 @@
 package net.redwater.netdb.core.membership.probe;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.ClockComparison;
@@ -34,6 +38,7 @@ public final class ClockVerifier {
     private final Prober prober;
     private final Runnable changeListener;
     private final Backoff backoff;
+
     private boolean probing;
     private boolean everVerified;
 
@@ -65,8 +70,9 @@ public final class ClockVerifier {
             return;
         }
         if (comparison.confirmsAdjustment(0, getMaxSkewMillis()) && isSampleSufficient(comparison)) {
-            everVerified = true;
             clock.adjustTime(0, 0);
+            clock.acceptAdjustments();
+            everVerified = true;
         } else if (comparison.offsetsMillis().size() >= 2 || local.isRestartedMember()) {
             // With fewer votes the poll fails and is repeated, which costs the floodfills less than a probe.
             startProbing();
@@ -98,19 +104,22 @@ public final class ClockVerifier {
         prober.probePeers(
                 sample.peers(),
                 awaitedCount,
-                result -> handleProbeComparison(start.compareTimes(
-                        sample,
-                        result.replies().values(),
-                        sample.wereAllAwaited(
-                                awaitedCount,
-                                result.replies().size() + result.busyPositions().size()))));
+                result -> handleProbeComparison(
+                        start.compareTimes(
+                                sample,
+                                result.replies().values(),
+                                sample.wereAllAwaited(
+                                        awaitedCount,
+                                        result.replies().size()
+                                                + result.busyPositions().size())),
+                        result.replies().values()));
     }
 
-    private void handleProbeComparison(ClockComparison comparison) {
+    private void handleProbeComparison(ClockComparison comparison, Collection<ProbeReply> replies) {
         long systemAdjustmentMillis = -clock.getCorrectionMillis();
         OptionalLong adjustment = comparison.findAdjustment(systemAdjustmentMillis, getMaxSkewMillis());
-        if (adjustment.isPresent()) {
-            adjustClock(comparison, adjustment.getAsLong());
+        if (adjustment.isPresent() && isAdjustmentPlausible(adjustment.getAsLong(), replies)) {
+            adjustClock(comparison, adjustment.getAsLong(), replies);
         } else if (!comparison.isComplete()) {
             probeClocks(true);
         } else if (!clock.isVerified() && everVerified && isStepNegligible(comparison, systemAdjustmentMillis)) {
@@ -118,12 +127,31 @@ public final class ClockVerifier {
                     comparison,
                     comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
                             ? 0
-                            : systemAdjustmentMillis);
+                            : systemAdjustmentMillis,
+                    replies);
         } else if (clock.isVerified()) {
+            clock.setDisputedOffsetMillis(-adjustment.orElse(0));
             probing = false;
         } else {
             context.schedule(backoff.generateDelayMillis(), this::waitForConnection);
         }
+    }
+
+    /**
+     * A verified clock without a step becomes wrong only by drift or in a frozen machine, while the peers' clocks run for at least
+     * the size of its error. If most have stepped or started more recently, the difference is theirs.
+     */
+    private boolean isAdjustmentPlausible(long adjustmentMillis, Collection<ProbeReply> replies) {
+        return !clock.isVerified()
+                || adjustmentMillis == -clock.getCorrectionMillis()
+                || areMostContinuous(replies, adjustmentMillis);
+    }
+
+    private static boolean areMostContinuous(Collection<ProbeReply> replies, long adjustmentMillis) {
+        long continuousCount = replies.stream()
+                .filter(reply -> reply.continuousMillis() >= Math.abs(adjustmentMillis))
+                .count();
+        return 2 * continuousCount > replies.size();
     }
 
     /** The system clock is within the skew of the last verified time, so both are tolerable, and any replies may choose. */
@@ -142,9 +170,19 @@ public final class ClockVerifier {
         });
     }
 
-    private void adjustClock(ClockComparison comparison, long adjustmentMillis) {
+    private void adjustClock(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
+        boolean hadRecentAdjustment =
+                clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis()) != 0;
+        if (everVerified && !hadRecentAdjustment) {
+            clock.acceptAdjustments();
+        }
         clock.adjustTime(adjustmentMillis, everVerified ? peerGainMillis : 0);
+        // After a suspend of this machine alone, no record has a time that the network has left.
+        if (!everVerified
+                || (adjustmentMillis > 0 && !hadRecentAdjustment && areMostContinuous(replies, adjustmentMillis))) {
+            clock.acceptAdjustments();
+        }
         context.clockOffsets().clearSamples();
         recordSamples(comparison, adjustmentMillis);
         local.handleClockAdjustment(!everVerified);
@@ -154,8 +192,15 @@ public final class ClockVerifier {
     }
 
     private void recordSamples(ClockComparison comparison, long adjustmentMillis) {
+        clock.setDisputedOffsetMillis(0);
         ClockOffsetEstimator estimator = context.clockOffsets();
-        comparison.offsetsMillis().forEach(offset -> estimator.addPollSample(offset + adjustmentMillis));
+        List<Long> unverifiedOffsetsMillis = new ArrayList<>(comparison.offsetsMillis());
+        comparison.verifiedOffsetsMillis().forEach(unverifiedOffsetsMillis::remove);
+        Stream.concat(
+                        comparison.verifiedOffsetsMillis().stream(),
+                        unverifiedOffsetsMillis.stream()
+                                .filter(offset -> context.isOffsetTolerable(offset + adjustmentMillis)))
+                .forEach(offset -> estimator.addPollSample(offset + adjustmentMillis));
         long offsetMillis = estimator.getAgreedOffsetMillis();
         boolean significant = offsetMillis > MIN_PUBLISH_SHIFT_MILLIS
                 || -offsetMillis > Math.max(MIN_PUBLISH_SHIFT_MILLIS, comparison.roundTripMillis());

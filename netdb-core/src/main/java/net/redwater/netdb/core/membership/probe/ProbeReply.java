@@ -9,10 +9,17 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * The reply to a probe. Only the holder of the contact's encryption key, at the contact's address, can send it.
  *
  * @param optedOut whether the router asks to be removed
+ * @param continuousMillis for how long the router has run since its start or the latest step of its system clock
  * @param memberId the ID of the entry that the router claims, or 0
  * @param gossipChecksum a checksum of the router's {@link Gossip}, or 0 if that is empty
  */
-public record ProbeReply(boolean optedOut, long wallMillis, boolean clockVerified, long memberId, long gossipChecksum)
+public record ProbeReply(
+        boolean optedOut,
+        long wallMillis,
+        boolean clockVerified,
+        long continuousMillis,
+        long memberId,
+        long gossipChecksum)
         implements PeerTime {
     public static ProbeReply decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
@@ -20,6 +27,7 @@ public record ProbeReply(boolean optedOut, long wallMillis, boolean clockVerifie
                 reader.readBoolean(),
                 Member.readTime(reader),
                 reader.readBoolean(),
+                reader.readLong(),
                 reader.readLong(),
                 reader.readLong());
         reader.requireEnd();
@@ -31,6 +39,7 @@ public record ProbeReply(boolean optedOut, long wallMillis, boolean clockVerifie
                 .writeBoolean(optedOut)
                 .writeLong(wallMillis)
                 .writeBoolean(clockVerified)
+                .writeLong(continuousMillis)
                 .writeLong(memberId)
                 .writeLong(gossipChecksum)
                 .toByteArray();

@@ -68,6 +68,11 @@ public record MembershipContext(
                 : Math.max(-maxSkewMillis, Math.min(maxSkewMillis, offsetMillis));
     }
 
+    /** Returns whether a peer that does not vouch for its system clock is near enough to count in the peers' median. */
+    public boolean isOffsetTolerable(long offsetMillis) {
+        return Math.abs(offsetMillis) <= getParameters().maxClockSkewMillis() / 2;
+    }
+
     /** Returns a poll up to the count of the bases that it offers. */
     public ByteWriter createPollWriter(int baseCount) {
         return MembershipMessage.POLL
