@@ -18,6 +18,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
+import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the records of one service or router. Every callback runs within 10 s, unless the router stops. */
