@@ -25,6 +25,8 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
         PAUSED,
         /** Running with a clock that may differ from another by more than the network tolerates. */
         WRONG_CLOCK,
+        /** Running on a host that is too slow or lacks links. */
+        IMPAIRED,
         /** Outside the main component of a partitioned network. */
         CUT_OFF,
         /** Misbehaving as a floodfill, but storing whatever it acknowledges. */

@@ -47,7 +47,7 @@ public final class HistoryChecker {
             long clockAllowanceMicros) {
         PlanTranslator translator = new PlanTranslator(plan, measuredStartMicros);
         GroundTruth truth = new GroundTruth(
-                translator.createTimelines(),
+                translator.createTimelines(history::isImpaired),
                 translator.createTopology(),
                 translator.createAdmissionDelay(0),
                 new PlannedKeySpace(plan),

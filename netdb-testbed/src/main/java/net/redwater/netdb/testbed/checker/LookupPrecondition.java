@@ -61,11 +61,13 @@ final class LookupPrecondition {
 
     /**
      * Returns whether the reader ran throughout the lookup, and did not fail it for lack of a right clock, or of any possible
-     * table or tunnel (R11).
+     * table or tunnel (R11). A reader on an impaired host may fail or be late.
      */
     boolean holdsForReader() {
         boolean refused = REFUSALS.contains(lookup.outcome());
         return !reader.isStopped(lookup.scheduledMicros(), lookup.endMicros())
+                && !(reader.isImpaired()
+                        && (refused || lookup.endMicros() - lookup.scheduledMicros() > Operation.DEADLINE_MICROS))
                 && (!refused
                         || (!reader.hasWrongClock(startMicros, endMicros) && isTablePossible() && isTunnelPossible()));
     }

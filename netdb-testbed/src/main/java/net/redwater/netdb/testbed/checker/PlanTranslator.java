@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Group;
@@ -34,8 +35,10 @@ final class PlanTranslator {
                 plan.getPartitions(), plan.getRouters().size(), floodfillIndexes);
     }
 
-    List<RouterTimeline> createTimelines() {
-        return plan.getRouters().stream().map(this::createTimeline).toList();
+    List<RouterTimeline> createTimelines(IntPredicate isImpaired) {
+        return plan.getRouters().stream()
+                .map(router -> createTimeline(router, isImpaired.test(router.index())))
+                .toList();
     }
 
     Topology createTopology() {
@@ -99,8 +102,8 @@ final class PlanTranslator {
                 event.interval().untilMillis() / 1000.0);
     }
 
-    private RouterTimeline createTimeline(PlannedRouter router) {
-        List<FaultInterval> faults = createFaults(router.index());
+    private RouterTimeline createTimeline(PlannedRouter router, boolean impaired) {
+        List<FaultInterval> faults = createFaults(router.index(), impaired);
         return new RouterTimeline(
                 router.index(),
                 plan.getRouterKey(router.index()).getPosition(),
@@ -134,8 +137,12 @@ final class PlanTranslator {
     }
 
     /** A hostile relay is no fault here: the promises allow only for faulty replicas. */
-    private List<FaultInterval> createFaults(int routerIndex) {
+    private List<FaultInterval> createFaults(int routerIndex, boolean impaired) {
         List<FaultInterval> faults = new ArrayList<>();
+        if (impaired) {
+            faults.add(new FaultInterval(
+                    FaultInterval.Kind.IMPAIRED, Plan.START_MICROS, FaultInterval.NEVER, "on an impaired host"));
+        }
         for (Fault fault : plan.getFaults(routerIndex)) {
             switch (fault.kind()) {
                 case CRASH ->

@@ -56,7 +56,7 @@ record RouterTimeline(
         return hasFault(fault -> fault.kind() != FaultInterval.Kind.CUT_OFF && fault.overlaps(startMicros, endMicros));
     }
 
-    /** Returns whether it is down, paused or cut off in the range, or has a wrong clock. */
+    /** Returns whether it is down, paused or cut off in the range, or has a wrong clock or an impaired host. */
     boolean isDisconnected(long startMicros, long endMicros) {
         return hasFault(fault -> !fault.kind().isHostile() && fault.overlaps(startMicros, endMicros));
     }
@@ -68,6 +68,10 @@ record RouterTimeline(
     boolean hasWrongClock(long startMicros, long endMicros) {
         return hasFault(
                 fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK && fault.overlaps(startMicros, endMicros));
+    }
+
+    boolean isImpaired() {
+        return hasFault(fault -> fault.kind() == FaultInterval.Kind.IMPAIRED);
     }
 
     boolean isStopped(long startMicros, long endMicros) {

@@ -38,6 +38,10 @@ final class StatisticsCollector {
         (liveSave != null || lookup.isFound() ? report.liveKeyLookups() : report.missingKeyLookups())
                 .addOperation(lookup);
         getInterval(lookup).getLookups().addOperation(lookup);
+        if (lookup.outcome().isFailure()
+                && truth.getRouter(lookup.routerIndex()).isImpaired()) {
+            getInterval(lookup).addImpairedFailure();
+        }
         getSegment(lookup.scheduledMicros()).addLookup(lookup);
         for (TargetStatistics statistics : report.targets()) {
             addToTarget(statistics, lookup, liveSave);

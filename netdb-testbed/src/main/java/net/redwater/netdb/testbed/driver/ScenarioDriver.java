@@ -38,6 +38,9 @@ public final class ScenarioDriver {
             if (host.isLocal(router.index())) {
                 agents.add(new RouterAgent(context, router, host.createRouterHost(router.index())));
                 localServiceCount += plan.getHostedServices(router.index()).length;
+                if (host.isImpaired(router.index())) {
+                    context.history.markImpaired(router.index());
+                }
             }
         }
     }

@@ -14,6 +14,11 @@ public interface ScenarioHost {
         return true;
     }
 
+    /** Returns whether the router at {@code routerIndex} runs on a simulated machine that is too slow or lacks links. */
+    default boolean isImpaired(int routerIndex) {
+        return false;
+    }
+
     /** Called once for each local router, in index order, before the first {@link #runUntil}. */
     RouterHost createRouterHost(int routerIndex);
 

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 
@@ -12,6 +14,7 @@ public final class HostHistory {
     private final LongSupplier clockMicros;
     private final Map<Integer, RouterRecorder> recorders = new ConcurrentSkipListMap<>();
     private final List<ProcessorSample> processorSamples = Collections.synchronizedList(new ArrayList<>());
+    private final Set<Integer> impairedRouterIndexes = ConcurrentHashMap.newKeySet();
     private volatile long cpuMicros;
     private volatile boolean imported;
 
@@ -79,5 +82,14 @@ public final class HostHistory {
 
     public List<ProcessorSample> getProcessorSamples() {
         return List.copyOf(processorSamples);
+    }
+
+    /** Records that a router runs on a simulated machine that is too slow or lacks links. */
+    public void markImpaired(int routerIndex) {
+        impairedRouterIndexes.add(routerIndex);
+    }
+
+    public boolean isImpaired(int routerIndex) {
+        return impairedRouterIndexes.contains(routerIndex);
     }
 }

@@ -14,6 +14,7 @@ public final class IntervalStatistics {
     private final Map<TrafficCounter, Long> traffic = new EnumMap<>(TrafficCounter.class);
 
     private long storeCount;
+    private long impairedFailureCount;
 
     /** Unlike {@code publishes}, this includes routers' own records. */
     private long publishCount;
@@ -24,6 +25,20 @@ public final class IntervalStatistics {
     public void addStoresOfPublish(long routingKeyCount) {
         storeCount += routingKeyCount;
         publishCount++;
+    }
+
+    /** Counts a failed lookup of a router whose host is too slow or lacks links. */
+    public void addImpairedFailure() {
+        impairedFailureCount++;
+    }
+
+    long getImpairedFailureCount() {
+        return impairedFailureCount;
+    }
+
+    /** Returns the number of failed lookups of routers whose host is not impaired. */
+    long getOtherFailureCount() {
+        return lookups.getFailedCount() - impairedFailureCount;
     }
 
     long getStoreCount() {
@@ -73,6 +88,7 @@ public final class IntervalStatistics {
         publishes.addAll(other.publishes);
         other.traffic.forEach(this::addTraffic);
         storeCount += other.storeCount;
+        impairedFailureCount += other.impairedFailureCount;
         publishCount += other.publishCount;
     }
 }

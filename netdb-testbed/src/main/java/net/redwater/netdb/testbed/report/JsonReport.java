@@ -30,6 +30,7 @@ final class JsonReport {
         putOperations(lookups.putObject("live"), results.liveKeyLookups(), seconds, LOOKUP_STATUSES);
         putOperations(lookups.putObject("missing"), results.missingKeyLookups(), seconds, LOOKUP_STATUSES);
         putWorstWindow(lookups, timeline, IntervalStatistics::getLookups, LOOKUP_STATUSES);
+        putFailureOrigins(lookups, timeline);
 
         ObjectNode publishes = root.putObject("publishes");
         putOperations(publishes, results.publishes(), seconds, PUBLISH_STATUSES);
@@ -80,6 +81,19 @@ final class JsonReport {
         node.put("failed_count", operations.getFailedCount())
                 .put("unconfirmed_count", operations.getUnconfirmedCount());
         putLatency(node, operations);
+    }
+
+    private static void putFailureOrigins(ObjectNode lookups, Timeline timeline) {
+        IntervalStatistics total = timeline.getTotal().statistics();
+        lookups.put("failed_on_impaired_hosts", total.getImpairedFailureCount())
+                .put("failed_on_other_hosts", total.getOtherFailureCount())
+                .put(
+                        "failures_on_other_hosts_until_s",
+                        timeline.getSteps().stream()
+                                .filter(step -> step.statistics().getOtherFailureCount() > 0)
+                                .mapToInt(step -> step.startSecond() + step.lengthSeconds())
+                                .max()
+                                .orElse(0));
     }
 
     private static void putLatency(ObjectNode node, OperationStatistics operations) {
@@ -155,6 +169,12 @@ final class JsonReport {
                 .put("length_s", step.lengthSeconds())
                 .put("lookups_per_second", step.getRate(lookups.getCount()))
                 .put("failed_lookups_per_second", step.getRate(lookups.getFailedCount()))
+                .put(
+                        "failed_on_impaired_hosts_per_second",
+                        step.getRate(step.statistics().getImpairedFailureCount()))
+                .put(
+                        "failed_on_other_hosts_per_second",
+                        step.getRate(step.statistics().getOtherFailureCount()))
                 .put("publishes_per_second", step.getRate(publishes.getCount()))
                 .put("failed_publishes_per_second", step.getRate(publishes.getFailedCount()))
                 .put("stores_per_second", step.getRate(step.statistics().getStoreCount()))

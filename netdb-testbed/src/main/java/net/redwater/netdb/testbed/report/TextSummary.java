@@ -49,6 +49,13 @@ final class TextSummary {
                                 + field.getValue().path("value").asText())
                         .collect(Collectors.joining(", "))));
         lines.add(createLine("Lookups", root.path("lookups"), OPERATIONS));
+        if (root.at("/lookups/failed_count").asLong() > 0) {
+            lines.add(
+                    createLine(
+                            "  failed by origin",
+                            root.path("lookups"),
+                            "{/failed_on_impaired_hosts} on impaired hosts, {/failed_on_other_hosts} on others until {/failures_on_other_hosts_until_s} s"));
+        }
         lines.add(createLine("Lookup latency", root.path("lookups"), LATENCY));
         lines.add(createLine("Latency floor", root.path("baseline_latency_ms"), "p50 {/p50}, p99 {/p99} ms"));
         lines.add(createLine(

@@ -20,10 +20,11 @@ public record ProcessorSettings(
         double coldFactor,
         long warmupWorkMillis,
         boolean linkTimers,
-        Steal steal) {
+        Steal steal,
+        Impairments impairments) {
     /** Each router has a host of its own, on which computation takes no time. */
-    public static final ProcessorSettings DEFAULT =
-            new ProcessorSettings(Integer.MAX_VALUE, 0, 0, 2, 1, 5000, false, new Steal(4000, 0, 50));
+    public static final ProcessorSettings DEFAULT = new ProcessorSettings(
+            Integer.MAX_VALUE, 0, 0, 2, 1, 5000, false, new Steal(4000, 0, 50), new Impairments(0, 3, 0, 25));
 
     /** Another program takes {@code percent} of every core during the first {@code durationMillis} of each period. */
     public record Steal(long periodMillis, long durationMillis, double percent) {
@@ -32,6 +33,15 @@ public record ProcessorSettings(
             return timeMillis % periodMillis < durationMillis ? 100 / (100 - percent) : 1;
         }
     }
+
+    /**
+     * Permanent defects of randomly selected hosts.
+     *
+     * @param slowHostPercent the share of the hosts whose costs are multiplied by {@code slowFactor}
+     * @param missingLinkHostPercent the share of the hosts that cannot reach {@code missingLinkPercent} of the other hosts
+     */
+    public record Impairments(
+            double slowHostPercent, double slowFactor, double missingLinkHostPercent, double missingLinkPercent) {}
 
     /** Returns whether computation takes any time in the simulator. */
     public boolean isLimited() {

@@ -125,7 +125,19 @@ public final class ScenarioFile {
                         periodMillis,
                         steal.getDurationMillis(
                                 "duration", 0, periodMillis, defaults.steal().durationMillis()),
-                        steal.getDouble("percent", 0, 99, defaults.steal().percent())));
+                        steal.getDouble("percent", 0, 99, defaults.steal().percent())),
+                parseImpairments(section));
+    }
+
+    private static ProcessorSettings.Impairments parseImpairments(TomlSection processor) {
+        ProcessorSettings.Impairments defaults = ProcessorSettings.DEFAULT.impairments();
+        TomlSection slowHosts = processor.getSection("slow_hosts");
+        TomlSection missingLinks = processor.getSection("missing_links");
+        return new ProcessorSettings.Impairments(
+                slowHosts.getDouble("host_percent", 0, 100, defaults.slowHostPercent()),
+                slowHosts.getDouble("factor", 1, 100, defaults.slowFactor()),
+                missingLinks.getDouble("host_percent", 0, 100, defaults.missingLinkHostPercent()),
+                missingLinks.getDouble("link_percent", 0, 100, defaults.missingLinkPercent()));
     }
 
     private static long parseDuration(TomlSection section, String key, long minMillis, long defaultMillis) {

@@ -31,6 +31,7 @@ public record ProcessorModel(int hostCount, int datagramMicros) {
                 settings.coldFactor(),
                 settings.warmupWorkMillis(),
                 settings.linkTimers(),
-                settings.steal());
+                settings.steal(),
+                settings.impairments());
     }
 }

@@ -30,6 +30,7 @@ final class SimulatedHost implements ScenarioHost {
     private final long seed;
     private final SimulationOptions options;
     private final ProcessorSettings processorSettings;
+    private final ImpairedHosts impairedHosts;
     private final EventEngine engine;
     private final List<SimulatedRouterHost> routerHosts = new ArrayList<>();
     private final List<SimulatedProcessor> processors = new ArrayList<>();
@@ -47,6 +48,8 @@ final class SimulatedHost implements ScenarioHost {
             ProcessorSettings processor) {
         this.seed = seed;
         processorSettings = options.processors().applyTo(processor);
+        impairedHosts =
+                new ImpairedHosts(seed, Math.min(routerCount, processorSettings.hostCount()), processorSettings);
         this.options = options;
         int usefulThreadCount = minLinkDelayMicros < MIN_PARALLEL_LOOKAHEAD_MICROS
                 ? 1
@@ -75,7 +78,8 @@ final class SimulatedHost implements ScenarioHost {
             processors.add(new SimulatedProcessor(
                     engine.createProcess(),
                     processorSettings,
-                    StrictMath.pow(processorSettings.speedRatio(), exponent)));
+                    StrictMath.pow(processorSettings.speedRatio(), exponent)
+                            * impairedHosts.getCostFactor(processorIndex)));
         }
         SimulatedProcessor processor = processors.get(processorIndex);
         SimulatedRouterHost routerHost = new SimulatedRouterHost(
@@ -102,6 +106,11 @@ final class SimulatedHost implements ScenarioHost {
     }
 
     @Override
+    public boolean isImpaired(int routerIndex) {
+        return impairedHosts.isImpaired(getProcessorIndex(routerIndex));
+    }
+
+    @Override
     public void stop() {
         engine.close();
     }
@@ -109,6 +118,10 @@ final class SimulatedHost implements ScenarioHost {
     /** Returns the index of the logical process on which a router runs. */
     int getProcessorIndex(int routerIndex) {
         return routerIndex % processorSettings.hostCount();
+    }
+
+    boolean isLinkMissing(int firstRouterIndex, int secondRouterIndex) {
+        return impairedHosts.isLinkMissing(getProcessorIndex(firstRouterIndex), getProcessorIndex(secondRouterIndex));
     }
 
     SimulatedRouterHost getRouterHost(int routerIndex) {

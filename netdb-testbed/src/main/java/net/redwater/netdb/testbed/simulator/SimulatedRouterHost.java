@@ -76,6 +76,9 @@ final class SimulatedRouterHost implements RouterHost {
                     + " bytes, expected at most " + Transport.MAX_DATAGRAM_BYTES);
         }
         long lateMicros = processor.sendDatagram();
+        if (network.isLinkMissing(routerIndex, destinationIndex)) {
+            return;
+        }
         // Receivers decrypt in place, while senders keep their array for retransmission.
         process.sendEvent(
                 network.getProcessorIndex(destinationIndex),
