@@ -43,6 +43,10 @@ final class RouterAgent {
         host.start(router.getMachine()::handleDatagram, this::scheduleRun);
     }
 
+    int getRouterIndex() {
+        return planned.index();
+    }
+
     Metrics getMetrics() {
         return router.getMachine().getMetrics();
     }

@@ -3,9 +3,12 @@ package net.redwater.netdb.testbed.driver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.ProcessorSample;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -48,6 +51,11 @@ public final class ScenarioDriver {
     /** Has {@code checkpoint} called once a second on the driver's thread, possibly while the routers are running. */
     public void setCheckpoint(Consumer<HostHistory> checkpoint) {
         this.checkpoint = checkpoint;
+    }
+
+    /** Returns the counters of the local routers. Each may be read only on its router's thread. */
+    public Map<Integer, Metrics> getMetricsByRouterIndex() {
+        return agents.stream().collect(Collectors.toMap(RouterAgent::getRouterIndex, RouterAgent::getMetrics));
     }
 
     /**

@@ -118,9 +118,14 @@ public final class HostRun {
                 clockAllowance.toMillis() * 1000);
     }
 
-    private static void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) throws IOException {
+    private void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) throws IOException {
         ScenarioDriver driver = new ScenarioDriver(host.getPlan(), host, NodeCustomizer.NONE, progress);
-        driver.setCheckpoint(current -> saveIncrements(current, host::getExecutor, log));
+        CounterLog counterLog = new CounterLog(
+                dataDirectory.resolve("counters.log"), driver.getMetricsByRouterIndex(), host::getExecutor);
+        driver.setCheckpoint(current -> {
+            saveIncrements(current, host::getExecutor, log);
+            counterLog.appendIfDue((host.getTimeMicros() - Plan.START_MICROS) / 1_000_000);
+        });
         HostHistory history = driver.run().history();
         history.finishRecording();
         saveIncrements(history, routerIndex -> Runnable::run, log);

@@ -15,6 +15,8 @@ final class LoadMonitor {
     private static final long SATURATED_LAG_MILLIS = 20;
 
     private final AtomicLong maxLagMillis = new AtomicLong();
+    private final AtomicLong describedProbeCount = new AtomicLong();
+    private final AtomicLong describedLagMillis = new AtomicLong();
     private final AtomicLong sampledProbeCount = new AtomicLong();
     private final AtomicLong sampledLagMillis = new AtomicLong();
     private int loopCount;
@@ -52,7 +54,13 @@ final class LoadMonitor {
         double coreCount = (cpuMicros - previousCpuMicros) / 1000.0 / Math.max(1, nowMillis - previousMillis);
         previousCpuMicros = cpuMicros;
         previousMillis = nowMillis;
-        return String.format(Locale.ROOT, "%.1f cores, timers up to %d ms late", coreCount, maxLagMillis.getAndSet(0));
+        long meanLagMillis = describedLagMillis.getAndSet(0) / Math.max(1, describedProbeCount.getAndSet(0));
+        return String.format(
+                Locale.ROOT,
+                "%.2f cores, timers up to %d ms late, %d ms on average",
+                coreCount,
+                maxLagMillis.getAndSet(0),
+                meanLagMillis);
     }
 
     private void scheduleProbe(RouterScheduler scheduler) {
@@ -60,6 +68,8 @@ final class LoadMonitor {
         scheduler.schedule(PROBE_INTERVAL_MILLIS, () -> {
             long lagMillis = SystemClock.INSTANCE.getMonotonicMillis() - dueMillis;
             maxLagMillis.accumulateAndGet(lagMillis, Math::max);
+            describedLagMillis.addAndGet(lagMillis);
+            describedProbeCount.incrementAndGet();
             sampledLagMillis.addAndGet(lagMillis);
             sampledProbeCount.incrementAndGet();
             scheduleProbe(scheduler);
