@@ -43,3 +43,12 @@ A host stopped after 32 versions without a lookup, although each was saved.
 
 This gives something up: if a whole save quorum has lost the narrower record, a host with the old list passes it after 32 saves, which is
 5 hours of renewals. Unsaved versions are still limited to 32, because they prove nothing.
+
+## On real processes
+
+Commit `525e3e0`, one devnet on 6 cores, at load averages of 40 to 75. No schedule had a wrong answer.
+
+| Schedule | Result |
+|---|---|
+| `stolen-keys`, `retired-key`, `clocks-paused` | Pass |
+| `clocks-cut-off` | **Fail:** 20 of 8,340 calls took up to 10.8 s. They include lookups, and ended in bursts on five routers while two Maven builds shared the 6 cores. That this is the cause is inferred. |
