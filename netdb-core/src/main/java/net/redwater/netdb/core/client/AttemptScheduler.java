@@ -132,6 +132,10 @@ final class AttemptScheduler {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
     }
 
+    boolean wasRefused() {
+        return refused;
+    }
+
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
         return TimeoutCause.describeTimeout(

@@ -203,7 +203,12 @@ final class StoreOperation implements AttemptScheduler.Operation {
             case CONFIRMED_SAVE -> new OperationResult.Saved(record, true);
             case CLOSEST_SAVE -> new OperationResult.Saved(record, false);
             case SAVE -> busyResult.orElse(new OperationResult.Saved(record, false));
-            case SENIORS_ONLY -> busyResult.orElse(OperationResult.Unavailable.ofHeldBySeniors(record));
+            // After a refusal, overload explains the missing confirmations better than Sybils do, and the publisher
+            // must retry.
+            case SENIORS_ONLY ->
+                busyResult.orElseGet(() -> scheduler.wasRefused()
+                        ? scheduler.describeTimeout()
+                        : OperationResult.Unavailable.ofHeldBySeniors(record));
             case NONE ->
                 replies.findRejectedResult(getGroups().senior())
                         .map(OperationResult.class::cast)
