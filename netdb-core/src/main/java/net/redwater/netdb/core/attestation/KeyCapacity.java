@@ -3,13 +3,18 @@ package net.redwater.netdb.core.attestation;
 import java.util.function.DoubleSupplier;
 
 /**
- * The rates that a floodfill devotes to hot keys. Each is the lower of what its uplink allows, and what takes about a tenth of a
+ * The rates that a floodfill devotes to hot keys. Each is the lower of what its uplink allows, and what takes about an eighth of a
  * small machine's core. A processor shows its limit only once it is saturated, which is too late (O6), so that part is not measured.
  *
  * @param bytesPerSecond the uplink's current rate
  */
 public record KeyCapacity(DoubleSupplier bytesPerSecond) {
-    private static final double MAX_DIRECT_RATE = 150;
+    private static final double MAX_DIRECT_RATE = 250;
+
+    private static final double MAX_ATTESTATION_RATE = 300;
+
+    /** A proxy admits more than is planned, while the referrals catch up with a growing crowd. */
+    private static final double MAX_ADMITTED_PROXY_RATE = 600;
 
     /** A reply, and a seventh of a typical record, since one of the replicas that are asked sends it. */
     private static final int DIRECT_ANSWER_WIRE_BYTES = 175;
@@ -35,12 +40,12 @@ public record KeyCapacity(DoubleSupplier bytesPerSecond) {
 
     /** Returns the answers per second that a proxy admits, over all keys. */
     double getAdmittedProxyRate(int recordBytes) {
-        return getRate(0.7, PROOF_WIRE_BYTES + recordBytes, 4 * MAX_DIRECT_RATE);
+        return getRate(0.7, PROOF_WIRE_BYTES + recordBytes, MAX_ADMITTED_PROXY_RATE);
     }
 
     /** Returns the attestations per second that a replica divides among proxies, over all keys. */
     double getAttestationRate() {
-        return getRate(0.4, ATTESTATION_WIRE_BYTES, 2 * MAX_DIRECT_RATE);
+        return getRate(0.4, ATTESTATION_WIRE_BYTES, MAX_ATTESTATION_RATE);
     }
 
     private double getRate(double bandwidthFraction, int wireBytes, double maxRate) {

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of a lookup that asks the key's replicas themselves. */
 final class DirectLookup {
-    private static final long MIN_FAN_OUT_MILLIS = 350;
+    /** A query and a pull on distant links. An earlier hedge is rarely answered first. */
+    private static final long MIN_FAN_OUT_MILLIS = 400;
+
     private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
 
     /** Overloaded replicas omit most refusals, so the first attempts take missing answers for overload too. */
@@ -66,11 +68,21 @@ final class DirectLookup {
         if (targets.stream().anyMatch(tally::hasUnbackedClaim)) {
             rules = rules.stream().map(DirectLookup::addSurplus).toList();
         }
-        // Several copies of the record defeat replicas that send useless ones, but displace answers under overload.
-        boolean overloaded = tally.getReplies().findOverloadResult(groups).isPresent()
-                || (attempt.index() < MAX_SINGLE_COPY_ATTEMPT_COUNT && !hasClosestGroupAnswered(groups));
         return createQueries(
-                targets, false, rules, overloaded ? 1 : Request.MAX_ATTACHMENTS, getFanOutTimeoutMillis(attempt));
+                targets,
+                false,
+                rules,
+                needsSeveralCopies(attempt, groups) ? Request.MAX_ATTACHMENTS : 1,
+                getFanOutTimeoutMillis(attempt));
+    }
+
+    /** Several copies of the record defeat replicas that send useless ones, but a thin or busy path drops a response of that size. */
+    private boolean needsSeveralCopies(Attempt attempt, ReplicaGroups groups) {
+        boolean hasOneCopyFailed =
+                state == State.ALL_MISSING || groups.getMembers().stream().anyMatch(tally::isProvenFaulty);
+        return hasOneCopyFailed
+                && tally.getReplies().findOverloadResult(groups).isEmpty()
+                && (attempt.index() >= MAX_SINGLE_COPY_ATTEMPT_COUNT || hasClosestGroupAnswered(groups));
     }
 
     /** A request that waits for every replica may take until its timeout, so it is hedged only then. */

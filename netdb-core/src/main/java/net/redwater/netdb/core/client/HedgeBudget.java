@@ -8,7 +8,7 @@ import net.redwater.netdb.core.runtime.Clock;
  * a network of any number of identities. See journal/hedges.md.
  */
 final class HedgeBudget {
-    private static final double HEDGES_PER_OPERATION = 0.05;
+    private static final double HEDGES_PER_OPERATION = 0.03;
 
     /** Restores the reserve of an identity that rarely asks. */
     private static final double IDLE_HEDGES_PER_MILLI = 1.0 / 60_000;

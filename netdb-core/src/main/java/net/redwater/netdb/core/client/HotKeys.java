@@ -26,9 +26,6 @@ final class HotKeys {
     /** A last relay can forge refusals, to recognize the identity's next lookup of the key by its route. */
     private static final long ASSUMED_RETENTION_MILLIS = 30_000;
 
-    /** The list is up to a poll's interval old, in which a crowd may have grown. */
-    private static final int LISTED_GROWTH_FACTOR = 2;
-
     /** As many as a client's pool has tunnels. */
     private static final int MAX_ROUTE_COUNT = 4;
 
@@ -101,8 +98,7 @@ final class HotKeys {
     /** Adds a key for which the router's list has {@code listedProxyCount}, unless that is 0 or the replicas have stated otherwise. */
     void adoptListing(RecordKey key, int listedProxyCount) {
         if (listedProxyCount > 0 && findEntry(key) == null) {
-            int proxyCount = Math.min(Referral.MAX_PROXY_COUNT, LISTED_GROWTH_FACTOR * listedProxyCount);
-            putEntry(key, new Referral(proxyCount, 100), ASSUMED_RETENTION_MILLIS);
+            putEntry(key, new Referral(listedProxyCount, 100), ASSUMED_RETENTION_MILLIS);
         }
     }
 

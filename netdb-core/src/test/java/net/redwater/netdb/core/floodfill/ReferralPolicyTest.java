@@ -18,7 +18,7 @@ import net.redwater.netdb.core.testing.ReadyMembership;
 import net.redwater.netdb.core.testing.TestHost;
 import org.junit.jupiter.api.Test;
 
-/** A replica with 128 KB/s, for whose processor a key is hot above 150 lookups a second. */
+/** A replica with 128 KB/s, for which a key is hot above 182 lookups a second. */
 class ReferralPolicyTest {
     private static final RoutingKey KEY = new RoutingKey(1, 1);
 
@@ -44,9 +44,9 @@ class ReferralPolicyTest {
 
     @Test
     void proxiedShareAndProxyCountGrowWithTheRate() {
-        assertThat(recordLookups(150)).isEqualTo(Referral.NONE);
-        assertThat(recordLookups(150)).isEqualTo(new Referral(4, 75));
-        assertThat(recordLookups(8 * 150)).isEqualTo(new Referral(22, 99));
+        assertThat(recordLookups(182)).isEqualTo(Referral.NONE);
+        assertThat(recordLookups(182)).isEqualTo(new Referral(4, 75));
+        assertThat(recordLookups(8 * 182)).isEqualTo(new Referral(27, 99));
         assertThat(recordLookups(50_000)).isEqualTo(new Referral(Referral.MAX_PROXY_COUNT, 100));
     }
 
@@ -55,14 +55,14 @@ class ReferralPolicyTest {
         assertThat(recordLookups(100).isHot()).isFalse();
         congestUplink();
 
-        assertThat(recordLookups(1)).isEqualTo(new Referral(14, 86));
+        assertThat(recordLookups(1)).isEqualTo(new Referral(13, 80));
     }
 
     @Test
     void shedsOnlyDirectLookupsAboveTwiceTheLimitWhileCongested() {
         congestUplink();
         assertThat(IntStream.range(0, 100).filter(index -> policy.shouldShedLookup(KEY)))
-                .hasSize(100 - 2 * 150 / 5);
+                .hasSize(100 - 2 * 182 / 5);
 
         network.getScheduler().advanceTime(1000);
         assertThat(IntStream.range(0, 100).filter(index -> policy.shouldShedLookup(KEY)))
