@@ -52,3 +52,4 @@ Commit `525e3e0`, one devnet on 6 cores, at load averages of 40 to 75. No schedu
 |---|---|
 | `stolen-keys`, `retired-key`, `clocks-paused` | Pass |
 | `clocks-cut-off` | **Fail:** 20 of 8,340 calls took up to 10.8 s. They include lookups, and ended in bursts on five routers while two Maven builds shared the 6 cores. That this is the cause is inferred. |
+| `clocks-cut-off`, again without those builds | Pass: 0 of 8,521 calls were late. |
