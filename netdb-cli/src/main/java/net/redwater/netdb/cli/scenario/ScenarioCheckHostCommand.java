@@ -1,6 +1,7 @@
 package net.redwater.netdb.cli.scenario;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
 import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.multihost.HostRun;
+import net.redwater.netdb.testbed.report.ExcusedCounts;
 import net.redwater.netdb.testbed.report.PartialReport;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +54,13 @@ final class ScenarioCheckHostCommand implements Callable<Integer> {
                 .checkHistory(PublishHistory.read(publishesFile), faultsFile, clockAllowance);
         part.write(outputFile);
         long violationCount = part.findings().getViolationCount();
+        ExcusedCounts excused = ExcusedCounts.of(part);
+        ObjectNode document = JsonNodeFactory.instance.objectNode().put("violation_count", violationCount);
+        excused.writeTo(document);
         output.printResult(
-                JsonNodeFactory.instance.objectNode().put("violation_count", violationCount),
-                "Wrote a partial report with " + violationCount + " violations to " + outputFile);
+                document,
+                "Wrote a partial report with " + violationCount + " violations to " + outputFile + "; "
+                        + excused.formatText());
         return violationCount == 0 ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }
 }

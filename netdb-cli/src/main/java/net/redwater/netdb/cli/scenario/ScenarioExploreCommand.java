@@ -69,8 +69,9 @@ final class ScenarioExploreCommand implements Callable<Integer> {
                 .filter(seed -> patterns.contains(FaultPattern.fromSeed(seed)))
                 .limit(count)
                 .toArray();
-        List<SeedFailure> failures =
+        ScenarioExplorer.Result result =
                 ScenarioExplorer.exploreSeeds(seeds, threads.getThreadCount(), this::handleCompletion);
+        List<SeedFailure> failures = result.failures();
         ObjectMapper mapper = new ObjectMapper();
         ObjectNode document = mapper.createObjectNode()
                 .put("first_seed", firstSeed)
@@ -82,7 +83,10 @@ final class ScenarioExploreCommand implements Callable<Integer> {
                     formatName(failureClass),
                     selectFailures(failures, failureClass).size());
         }
-        output.printResult(document.set("failures", mapper.valueToTree(failures)), formatSummary(failures));
+        result.excused().writeTo(document);
+        output.printResult(
+                document.set("failures", mapper.valueToTree(failures)),
+                formatSummary(failures) + "\n  " + result.excused().formatText());
         return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }
 

@@ -1,11 +1,9 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.List;
-import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.plan.ServiceKeys;
-import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +17,11 @@ final class AvailabilityChecker {
     private static final long TABLE_HORIZON_MICROS = 75_000_000;
 
     private final GroundTruth truth;
-    private final PartialReport report;
     private final FindingWriter findings;
     private final long allowanceMicros;
 
     AvailabilityChecker(GroundTruth truth, PartialReport report) {
         this.truth = truth;
-        this.report = report;
         findings = new FindingWriter(truth, report);
         allowanceMicros = report.measurement().clockAllowanceMicros();
     }
@@ -44,11 +40,9 @@ final class AvailabilityChecker {
         }
     }
 
+    /** Checks the publish of a service. */
     void checkPublish(Operation publish, OverloadModel overload) {
-        if (publish.key().kind() != KeyId.Kind.SERVICE
-                || !publish.outcome().isFailure()
-                || !truth.isConnected(publish)
-                || isRetiredKeyRejection(publish)) {
+        if (!publish.outcome().isFailure() || !truth.isConnected(publish) || isRetiredKeyRejection(publish)) {
             return;
         }
         ClockBounds clocks = truth.getClockBounds();
@@ -56,10 +50,7 @@ final class AvailabilityChecker {
                 .getReplicaSets(
                         publish.getStartWallTimeMillis() - clocks.maxErrorMillis(),
                         clocks.getExpiryMillis(publish) + clocks.maxErrorMillis());
-        boolean overloaded = overload.excusesRefusal(publish, () -> replicaSets);
-        if (overloaded) {
-            report.incrementCount(CheckCount.OVERLOAD_REFUSALS);
-        }
+        boolean overloaded = overload.excusesPublish(publish, replicaSets);
         boolean promised = !overloaded
                 && isRouterOperational(publish)
                 && replicaSets.stream().allMatch(replicas -> canSave(replicas, publish));

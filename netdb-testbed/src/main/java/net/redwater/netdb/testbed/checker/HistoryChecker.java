@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
 import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.history.PublishHistory;
@@ -61,13 +62,13 @@ public final class HistoryChecker {
     PartialReport checkHost(HostHistory history) {
         history.finishRecording();
         SnapshotIndex snapshots = new SnapshotIndex(history);
-        OverloadModel overload = new OverloadModel(truth, offeredLoad, history);
+        OverloadModel overload = new OverloadModel(truth, offeredLoad, history, report);
         AnswerChecker answers = new AnswerChecker(truth, snapshots, report);
         for (RouterRecorder recorder : history.getRecorders()) {
             report.incrementCount(CheckCount.ROUTERS);
             int routerIndex = recorder.getRouterIndex();
             IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex, history.isImported());
-            recorder.forEachLookup(lookup -> checkLookup(lookup, integrity, answers, overload));
+            recorder.forEachLookup(lookup -> runCheck(lookup, () -> checkLookup(lookup, integrity, answers, overload)));
             recorder.forEachPublish(publish -> checkPublish(publish, answers, overload));
             recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, snapshots, report, routerIndex));
             recorder.getLeaks().forEach(leak -> findings.addLeak(routerIndex, leak));
@@ -75,6 +76,19 @@ public final class HistoryChecker {
         placements.requireMatchingPositions();
         statistics.addHost(history);
         return report;
+    }
+
+    /** Runs {@code check}, and counts a call that ended BUSY or UNAVAILABLE as excused if it finds no violation. */
+    private void runCheck(Operation operation, Runnable check) {
+        if (operation.isAnswer() || operation.outcome() == Outcome.ABANDONED) {
+            check.run();
+            return;
+        }
+        long initialCount = report.findings().getViolationCount();
+        check.run();
+        if (report.findings().getViolationCount() == initialCount) {
+            report.incrementCount(CheckCount.EXCUSED_FAILURES);
+        }
     }
 
     private void checkLookup(
@@ -86,10 +100,7 @@ public final class HistoryChecker {
         KeyHistory key = truth.getKeyHistory(lookup.key());
         integrity.checkLookup(lookup, key);
         answers.checkLookup(lookup, key);
-        boolean overloaded = overload.excusesRefusal(lookup, () -> key.getReplicaSets(lookup));
-        if (overloaded) {
-            report.incrementCount(CheckCount.OVERLOAD_REFUSALS);
-        }
+        boolean overloaded = overload.excusesLookup(lookup, () -> key.getReplicaSets(lookup));
         // Promise 2 forbids any answer to a reader that has seen a version which the replicas have lost since.
         Operation acceptedPublish =
                 lookup.outcome() == Outcome.UNAVAILABLE ? integrity.findAcceptedPublish(lookup, key) : null;
@@ -103,6 +114,8 @@ public final class HistoryChecker {
         }
         statistics.addPublish(publish);
         answers.checkPublish(publish, truth.getKeyHistory(publish.key()));
-        availability.checkPublish(publish, overload);
+        if (publish.key().kind() == KeyId.Kind.SERVICE) {
+            runCheck(publish, () -> availability.checkPublish(publish, overload));
+        }
     }
 }

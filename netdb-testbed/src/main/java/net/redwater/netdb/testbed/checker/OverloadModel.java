@@ -14,12 +14,15 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.history.ProcessorSample;
 import net.redwater.netdb.testbed.history.ProcessorSample.Load;
 import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.history.TrafficCounter;
+import net.redwater.netdb.testbed.report.CheckCount;
+import net.redwater.netdb.testbed.report.PartialReport;
 
 /**
  * Decides whether overload excuses a BUSY result, from the scenario and the testbed's own measurements.
@@ -27,14 +30,21 @@ import net.redwater.netdb.testbed.history.TrafficCounter;
  * <p>An uplink or a processor is overloaded in a second if both its usage and its demand are at least 70% of its
  * capacity. The demand is its usage at the run's lowest offered load, scaled to the offered load of that second. So
  * refusals by idle routers are not excused, and neither are those that retries or repairs cause at a tolerable load.
+ * Nor are any while the goodput is below the {@link GoodputFloor}.
  */
 final class OverloadModel {
     private static final double OVERLOAD_SHARE = 0.7;
     private static final int TUNNEL_RELAY_COUNT = 3;
     private static final long SECOND_MICROS = 1_000_000;
 
-    /** Queues and concurrency limits have this long to recover after the last overloaded second. */
+    /** An excused call begins at most this long after the last overloaded second. */
     private static final long RECOVERY_MICROS = 3_000_000;
+
+    /** An excused call ends at most this long after the last overloaded second. */
+    private static final long MAX_FAILURE_DELAY_MICROS = 10_000_000;
+
+    /** An overload that begins less than this long before the end of a call does not explain why it was still waiting. */
+    private static final long MIN_EXPOSURE_MICROS = 3_000_000;
 
     private final GroundTruth truth;
     private final OfferedLoad offered;
@@ -42,23 +52,50 @@ final class OverloadModel {
     private final Map<Integer, List<Period>> overloadsByRouter = new HashMap<>();
     private final Map<Long, Boolean> tunnelOverloadsBySecond = new HashMap<>();
     private final Map<Long, Double> factorsBySecond = new HashMap<>();
+    private final PartialReport report;
+    private final GoodputFloor lookupFloor;
+    private final GoodputFloor publishFloor;
     private boolean measured;
 
-    OverloadModel(GroundTruth truth, OfferedLoad offered, HostHistory history) {
+    OverloadModel(GroundTruth truth, OfferedLoad offered, HostHistory history, PartialReport report) {
         this.truth = truth;
         this.offered = offered;
         this.history = history;
+        this.report = report;
+        Set<Long> baseSeconds = findBaseSeconds();
+        lookupFloor = new GoodputFloor(baseSeconds);
+        publishFloor = new GoodputFloor(baseSeconds);
     }
 
-    /** Returns whether the result is a BUSY within 10 s, and its router, a third of a replica group or a third of all tunnels was overloaded. */
-    boolean excusesRefusal(Operation operation, Supplier<List<ReplicaSet>> replicaSets) {
+    /** Returns whether overload excuses the result of {@code lookup}, and counts the verdict in the report. */
+    boolean excusesLookup(Operation lookup, Supplier<List<ReplicaSet>> replicaSets) {
+        return excusesRefusal(lookup, replicaSets, lookupFloor);
+    }
+
+    /** Returns whether overload excuses the result of a service's {@code publish}, and counts the verdict in the report. */
+    boolean excusesPublish(Operation publish, List<ReplicaSet> replicaSets) {
+        return excusesRefusal(publish, () -> replicaSets, publishFloor);
+    }
+
+    private boolean excusesRefusal(Operation operation, Supplier<List<ReplicaSet>> replicaSets, GoodputFloor floor) {
         if (operation.outcome() != Outcome.BUSY
                 || operation.endMicros() - operation.startMicros() > Operation.DEADLINE_MICROS) {
             return false;
         }
         measureResources();
-        long startMicros = operation.startMicros();
-        long endMicros = operation.endMicros();
+        if (!isPathOverloaded(operation, replicaSets)) {
+            return false;
+        }
+        boolean excused = operation.startMicros() < offered.steadyPeriod().fromMicros() || floor.isMetDuring(operation);
+        report.incrementCount(excused ? CheckCount.OVERLOAD_REFUSALS : CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR);
+        return excused;
+    }
+
+    /** Returns whether the operation's router, a third of a replica group or a third of all tunnels was overloaded. */
+    private boolean isPathOverloaded(Operation operation, Supplier<List<ReplicaSet>> replicaSets) {
+        long startMicros =
+                Math.max(operation.startMicros(), operation.endMicros() - MAX_FAILURE_DELAY_MICROS + RECOVERY_MICROS);
+        long endMicros = Math.max(startMicros, operation.endMicros() - MIN_EXPOSURE_MICROS);
         return isOverloaded(operation.routerIndex(), startMicros, endMicros)
                 || LongStream.rangeClosed(startMicros / SECOND_MICROS, endMicros / SECOND_MICROS)
                         .anyMatch(this::areTunnelsOverloaded)
@@ -122,7 +159,32 @@ final class OverloadModel {
                 overloads.addAll(processorOverloads.get(recorder.getRouterIndex() % processorCount));
             }
             overloadsByRouter.put(recorder.getRouterIndex(), Period.merge(overloads));
+            recorder.forEachLookup(lookup -> addIfConnected(lookup, lookupFloor));
+            recorder.forEachPublish(publish -> {
+                if (publish.key().kind() == KeyId.Kind.SERVICE) {
+                    addIfConnected(publish, publishFloor);
+                }
+            });
         }
+    }
+
+    private void addIfConnected(Operation operation, GoodputFloor floor) {
+        if (truth.isConnected(operation)) {
+            floor.addOperation(operation);
+        }
+    }
+
+    /** Returns the seconds of the steady period that have its lowest positive load factor. */
+    private Set<Long> findBaseSeconds() {
+        Period steady = offered.steadyPeriod();
+        NavigableMap<Double, Set<Long>> secondsByFactor = LongStream.range(
+                        steady.fromMicros() / SECOND_MICROS, steady.untilMicros() / SECOND_MICROS)
+                .filter(second -> steady.contains(second * SECOND_MICROS) && getFactor(second) > 0)
+                .boxed()
+                .collect(Collectors.groupingBy(this::getFactor, TreeMap::new, Collectors.toSet()));
+        return secondsByFactor.isEmpty()
+                ? Set.of()
+                : secondsByFactor.firstEntry().getValue();
     }
 
     private Map<Long, Load> readUplinkLoads(RouterRecorder recorder) {

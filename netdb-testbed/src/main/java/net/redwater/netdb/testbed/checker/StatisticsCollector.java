@@ -32,6 +32,12 @@ final class StatisticsCollector {
 
     /** {@code liveSave} is the save that {@code lookup} had to return or exceed, if any. */
     void addLookup(Operation lookup, @Nullable Operation liveSave) {
+        if (!lookup.outcome().isFailure() && measurement.contains(lookup.endMicros())) {
+            getSegment(lookup.endMicros()).addCompletedLookup();
+            report.timeline()
+                    .getInterval((int) measurement.toSeconds(lookup.endMicros()))
+                    .addCompletedLookup();
+        }
         if (!measurement.contains(lookup.scheduledMicros())) {
             return;
         }

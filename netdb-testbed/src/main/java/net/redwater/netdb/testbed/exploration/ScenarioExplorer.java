@@ -11,8 +11,10 @@ import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import net.redwater.netdb.testbed.report.ExcusedCounts;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Findings;
 import net.redwater.netdb.testbed.report.PartialReport;
@@ -32,17 +34,20 @@ public final class ScenarioExplorer {
         void handleCompletion(int completedCount, @Nullable SeedFailure failure);
     }
 
+    /** The failures ordered by seed, and the sum of all seeds' excused results. */
+    public record Result(List<SeedFailure> failures, ExcusedCounts excused) {}
+
     private final Listener listener;
     private final AtomicInteger nextIndex = new AtomicInteger();
     private final List<SeedFailure> failures = new ArrayList<>();
     private int completedCount;
+    private ExcusedCounts excused = ExcusedCounts.NONE;
 
     private ScenarioExplorer(Listener listener) {
         this.listener = listener;
     }
 
-    /** Simulates {@code seeds}, and returns the failures ordered by seed. */
-    public static List<SeedFailure> exploreSeeds(long[] seeds, int threadCount, Listener listener) {
+    public static Result exploreSeeds(long[] seeds, int threadCount, Listener listener) {
         ScenarioExplorer explorer = new ScenarioExplorer(listener);
         ForkJoinPool pool = new ForkJoinPool(threadCount);
         try {
@@ -54,16 +59,24 @@ public final class ScenarioExplorer {
         } finally {
             pool.shutdownNow();
         }
-        return explorer.failures.stream()
-                .sorted(Comparator.comparingLong(SeedFailure::seed))
-                .toList();
+        return new Result(
+                explorer.failures.stream()
+                        .sorted(Comparator.comparingLong(SeedFailure::seed))
+                        .toList(),
+                explorer.excused);
     }
 
     /** Simulates the scenario of {@code seed}. It fails on a violation, a stalled setup or an exception. */
     public static Optional<SeedFailure> checkSeed(long seed) {
+        return checkSeed(seed, counts -> {});
+    }
+
+    private static Optional<SeedFailure> checkSeed(long seed, Consumer<ExcusedCounts> excusedConsumer) {
         Scenario scenario = ScenarioFile.parse("seed " + seed, ScenarioGenerator.generateScenario(seed));
         try {
-            return findViolation(seed, ScenarioSimulation.run(scenario).report().getResults());
+            PartialReport report = ScenarioSimulation.run(scenario).report().getResults();
+            excusedConsumer.accept(ExcusedCounts.of(report));
+            return findViolation(seed, report);
         } catch (RuntimeException | AssertionError exception) {
             String origin = Arrays.stream(exception.getStackTrace())
                     .limit(MAX_FRAME_COUNT)
@@ -105,8 +118,12 @@ public final class ScenarioExplorer {
         for (int index = nextIndex.getAndIncrement();
                 index < seeds.length && !Thread.currentThread().isInterrupted();
                 index = nextIndex.getAndIncrement()) {
-            recordCompletion(checkSeed(seeds[index]).orElse(null));
+            recordCompletion(checkSeed(seeds[index], this::addExcusedCounts).orElse(null));
         }
+    }
+
+    private synchronized void addExcusedCounts(ExcusedCounts counts) {
+        excused = excused.add(counts);
     }
 
     private synchronized void recordCompletion(@Nullable SeedFailure failure) {

@@ -20,8 +20,12 @@ public enum CheckCount {
     ANSWERS,
     /** Those of them that were wrong, but excused because every copy was lost or a rollback was undetectable. */
     ANSWERS_AFTER_DATA_LOSS,
-    /** Lookups and publishes that ended BUSY while the offered load exceeded a processor or an uplink. */
+    /** Lookups, and publishes of services, that ended BUSY or UNAVAILABLE and are no violation. */
+    EXCUSED_FAILURES,
+    /** Those of them that ended BUSY while the offered load exceeded a processor or an uplink. */
     OVERLOAD_REFUSALS,
+    /** Calls that ended BUSY under overload, which did not excuse them because the goodput was too low. */
+    REFUSALS_BELOW_GOODPUT_FLOOR,
     /** Lookups of live keys by connected routers outside promise 1's precondition. */
     OUTSIDE_PRECONDITION_LOOKUPS,
     /** Lookups outside promise 1's precondition by routers that were paused or cut off, or had just returned. */

@@ -14,6 +14,7 @@ public final class IntervalStatistics {
     private final Map<TrafficCounter, Long> traffic = new EnumMap<>(TrafficCounter.class);
 
     private long storeCount;
+    private long completedLookupCount;
     private long impairedFailureCount;
 
     /** Unlike {@code publishes}, this includes routers' own records. */
@@ -83,11 +84,21 @@ public final class IntervalStatistics {
         return Math.max(0, getTraffic(TrafficCounter.TOTAL_BYTES) - classifiedBytes);
     }
 
+    /** Counts a successful lookup that ended in this interval, whenever it began. */
+    public void addCompletedLookup() {
+        completedLookupCount++;
+    }
+
+    long getCompletedLookupCount() {
+        return completedLookupCount;
+    }
+
     void addAll(IntervalStatistics other) {
         lookups.addAll(other.lookups);
         publishes.addAll(other.publishes);
         other.traffic.forEach(this::addTraffic);
         storeCount += other.storeCount;
+        completedLookupCount += other.completedLookupCount;
         impairedFailureCount += other.impairedFailureCount;
         publishCount += other.publishCount;
     }

@@ -123,6 +123,7 @@ final class JsonReport {
         Stream.of(FindingKind.values())
                 .filter(FindingKind::isViolation)
                 .forEach(kind -> violations.put(kind.getFieldName(), findings.getCount(kind)));
+        ExcusedCounts.of(results).writeTo(root);
         root.putObject("outside_precondition")
                 .put("lookup_count", results.getCount(CheckCount.OUTSIDE_PRECONDITION_LOOKUPS))
                 .put("failed_count", findings.getCount(FindingKind.FAILED_LOOKUP))
@@ -168,6 +169,9 @@ final class JsonReport {
         node.put("start_s", step.startSecond())
                 .put("length_s", step.lengthSeconds())
                 .put("lookups_per_second", step.getRate(lookups.getCount()))
+                .put(
+                        "goodput_by_completion_per_second",
+                        step.getRate(step.statistics().getCompletedLookupCount()))
                 .put("failed_lookups_per_second", step.getRate(lookups.getFailedCount()))
                 .put(
                         "failed_on_impaired_hosts_per_second",

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import net.redwater.netdb.testbed.plan.Plan;
 
 /** The final results of a run. */
@@ -36,6 +37,21 @@ public final class Report {
         return results.findings().getViolationCount();
     }
 
+    /** Returns the number of violations, and of the results that were excused. */
+    private String formatVerdict() {
+        return String.format(
+                Locale.ROOT,
+                "%,d violations; %s",
+                getViolationCount(),
+                ExcusedCounts.of(results).formatText());
+    }
+
+    private List<TextSummary.Line> createSummaryLines() {
+        List<TextSummary.Line> lines = new ArrayList<>(TextSummary.createLines(json));
+        lines.add(new TextSummary.Line("Verdict", formatVerdict()));
+        return lines;
+    }
+
     public PartialReport getResults() {
         return results;
     }
@@ -48,7 +64,7 @@ public final class Report {
     /** Returns the main figures and the first violations, as lines for a terminal without a final line break. */
     public String formatSummary() {
         List<String> lines = new ArrayList<>(List.of(run.formatHeadline()));
-        TextSummary.createLines(json).forEach(line -> lines.add("%-21s %s".formatted(line.label(), line.text())));
+        createSummaryLines().forEach(line -> lines.add("%-21s %s".formatted(line.label(), line.text())));
         if (run.hasLoadEvents()) {
             lines.addAll(TextSummary.createSegmentTable(json));
         }
@@ -70,6 +86,6 @@ public final class Report {
         Files.writeString(outputDirectory.resolve("timeline.svg"), chartSvg);
         Files.writeString(
                 outputDirectory.resolve("report.html"),
-                HtmlReport.render(run.formatHeadline(), TextSummary.createLines(json), chartSvg, results.findings()));
+                HtmlReport.render(run.formatHeadline(), createSummaryLines(), chartSvg, results.findings()));
     }
 }

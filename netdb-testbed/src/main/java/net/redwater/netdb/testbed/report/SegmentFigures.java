@@ -13,7 +13,7 @@ import net.redwater.netdb.testbed.history.WorkCounter;
 final class SegmentFigures {
     private SegmentFigures() {}
 
-    /** Adds {@code segments} to {@code root}, and the totals to its {@code cost} and {@code publishes}. */
+    /** Adds {@code segments} to {@code root}, and the totals to its {@code cost}, {@code lookups} and {@code publishes}. */
     static void putAll(ObjectNode root, RunSummary run, PartialReport results) {
         Measurement measurement = results.measurement();
         SegmentStatistics total = new SegmentStatistics();
@@ -39,12 +39,16 @@ final class SegmentFigures {
                 divide(
                         storeDatagramCount,
                         results.timeline().getTotal().statistics().getPublishCount()));
+        root.withObjectProperty("lookups")
+                .put("success_p50_ms", total.getSuccessLatency().getPercentileMillis(50))
+                .put("success_p99_ms", total.getSuccessLatency().getPercentileMillis(99));
         root.withObjectProperty("publishes").put("lapsed_count", total.getLapseCount());
     }
 
     private static void putOperations(ObjectNode node, SegmentStatistics segment, int seconds) {
         node.put("offered_per_second", divide(segment.getLookupCount(), seconds))
                 .put("goodput_per_second", divide(segment.getAnsweredLookupCount(), seconds))
+                .put("goodput_by_completion_per_second", divide(segment.getCompletedLookupCount(), seconds))
                 .put("success_p50_ms", segment.getSuccessLatency().getPercentileMillis(50))
                 .put("success_p99_ms", segment.getSuccessLatency().getPercentileMillis(99))
                 .put("busy_p99_ms", segment.getBusyLatency().getPercentileMillis(99))

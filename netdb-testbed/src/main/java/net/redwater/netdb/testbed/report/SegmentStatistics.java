@@ -19,6 +19,7 @@ public final class SegmentStatistics {
     private final long[] workCounts = new long[WorkCounter.ALL.size()];
     private long datagramCount;
     private long lapseCount;
+    private long completedLookupCount;
 
     SegmentStatistics() {}
 
@@ -51,6 +52,15 @@ public final class SegmentStatistics {
         lapseCount++;
     }
 
+    /** Counts a successful lookup that ended in this segment, whenever it began. */
+    public void addCompletedLookup() {
+        completedLookupCount++;
+    }
+
+    long getCompletedLookupCount() {
+        return completedLookupCount;
+    }
+
     void addAll(SegmentStatistics other) {
         other.lookupCounts.forEach((status, count) -> lookupCounts.merge(status, count, Long::sum));
         other.publishCounts.forEach((status, count) -> publishCounts.merge(status, count, Long::sum));
@@ -59,6 +69,7 @@ public final class SegmentStatistics {
         Arrays.setAll(workCounts, index -> workCounts[index] + other.workCounts[index]);
         datagramCount += other.datagramCount;
         lapseCount += other.lapseCount;
+        completedLookupCount += other.completedLookupCount;
     }
 
     long getLookupCount() {

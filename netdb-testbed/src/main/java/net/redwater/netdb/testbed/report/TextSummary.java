@@ -23,7 +23,8 @@ final class TextSummary {
     private static final List<Column> SEGMENT_COLUMNS = List.of(
             new Column("from s", "/start_s"),
             new Column("offered/s", "/offered_per_second"),
-            new Column("goodput/s", "/goodput_per_second"),
+            new Column("ok/s", "/goodput_per_second"),
+            new Column("goodput/s", "/goodput_by_completion_per_second"),
             new Column("p50 ms", "/success_p50_ms"),
             new Column("p99 ms", "/success_p99_ms"),
             new Column("BUSY", "/lookups_by_status/BUSY"),
@@ -57,6 +58,8 @@ final class TextSummary {
                             "{/failed_on_impaired_hosts} on impaired hosts, {/failed_on_other_hosts} on others until {/failures_on_other_hosts_until_s} s"));
         }
         lines.add(createLine("Lookup latency", root.path("lookups"), LATENCY));
+        lines.add(
+                createLine("  of successes", root.path("lookups"), "p50 {/success_p50_ms}, p99 {/success_p99_ms} ms"));
         lines.add(createLine("Latency floor", root.path("baseline_latency_ms"), "p50 {/p50}, p99 {/p99} ms"));
         lines.add(createLine(
                 "Worst 10 s",
@@ -97,6 +100,12 @@ final class TextSummary {
                 "Outside precondition",
                 root.path("outside_precondition"),
                 "{/lookup_count} lookups, {/failed_count} failed, {/stale_count} stale"));
+        if (root.at("/checked/refusals_below_goodput_floor").asLong() > 0) {
+            lines.add(createLine(
+                    "Below goodput floor",
+                    root.path("checked"),
+                    "{/refusals_below_goodput_floor} BUSY results that overload does not excuse"));
+        }
         lines.add(new Line(
                 "Violations",
                 root.path("violations")

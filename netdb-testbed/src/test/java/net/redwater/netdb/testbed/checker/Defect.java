@@ -76,6 +76,25 @@ enum Defect implements NodeCustomizer {
         }
     },
 
+    /** A floodfill refuses every lookup for 12 s after its processor has lagged. */
+    TOTAL_REFUSAL_UNDER_OVERLOAD {
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            long[] refusalEndMillis = {Long.MIN_VALUE};
+            return interceptRequests(RequestType.LOOKUP, handler -> request -> {
+                long nowMillis = environment.clock().getWallTimeMillis();
+                if (environment.scheduler().getLagMillis() > 50) {
+                    refusalEndMillis[0] = nowMillis + 12_000;
+                }
+                if (nowMillis < refusalEndMillis[0]) {
+                    request.refuse(new DirectoryReply.Busy(100).encode());
+                } else {
+                    handler.handleRequest(request);
+                }
+            });
+        }
+    },
+
     /** A restarted client has forgotten the versions that it has seen. */
     NO_VERSION_MEMORY {
         @Override

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.Scenario;
@@ -107,6 +108,32 @@ class DefectDetectionTest {
                 "15s",
                 "{at = '2s', kind = 'crash', role = 'floodfill', count = 6, closest_to = 1, disk = 'empty', duration = '1s'}",
                 "{at = '2s', kind = 'pause', role = 'floodfill', closest_to = 1, group = 'replicas', skip = 6, percent = 100}");
+    }
+
+    @Test
+    void totalRefusalDuringASurgeIsBelowTheGoodputFloor() {
+        Scenario scenario = ScenarioFile.parse("surge", """
+                warmup = "10s"
+                duration = "40s"
+                event = [{ at = "10s", kind = "load", lookup_factor = 10.0, publish_factor = 1.0, duration = "20s" }]
+                network = { routers = 60, floodfills = 12, services = 50, link_rtt_ms = [20, 200] }
+                load = { lookups_per_second = 50, zipf_exponent = 0.0 }
+                processor = { hosts = 2, datagram_us = 220, speed_ratio = 1 }
+                """);
+
+        Report control = runScenario(scenario, NodeCustomizer.NONE);
+        Report defective = runScenario(scenario, Defect.TOTAL_REFUSAL_UNDER_OVERLOAD);
+
+        assertThat(control.getViolationCount()).as(control::formatSummary).isZero();
+        assertThat(control.toJson().at("/excused/overload_count").asLong())
+                .as(control::formatSummary)
+                .isPositive();
+        assertThat(control.formatSummary()).containsPattern("0 violations; excused: [1-9]");
+        assertThat(defective.getResults().getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR))
+                .as(defective::formatSummary)
+                .isPositive();
+        assertThat(defective.getResults().findings().getCount(FindingKind.PROMISE_1))
+                .isGreaterThanOrEqualTo(defective.getResults().getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR));
     }
 
     @Test

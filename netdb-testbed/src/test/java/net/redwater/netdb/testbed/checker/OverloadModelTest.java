@@ -6,11 +6,16 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.report.CheckCount;
+import net.redwater.netdb.testbed.report.ExcusedCounts;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadModelTest {
     private static final OperationResult BUSY = new OperationResult.Busy(100);
+    private static final OperationResult UNAVAILABLE = new OperationResult.Unavailable("timeout");
+    private static final OperationResult NOT_FOUND = new OperationResult.NotFound(true);
 
     private final SyntheticRun run = new SyntheticRun();
 
@@ -88,6 +93,71 @@ class OverloadModelTest {
         run.addLookup(26, BUSY);
 
         assertCounts(1, 1);
+    }
+
+    @Test
+    void rejectsBusyLaterThanTenSecondsAfterAnOverload() {
+        run.addProcessorLoad(0, 20, 30);
+        run.addProcessorLoad(20, 30, 100);
+        run.addLookup(KeyId.ofService(0), 30.6, 39.9, BUSY);
+        run.addLookup(KeyId.ofService(0), 30.8, 40.1, BUSY);
+
+        assertCounts(1, 1);
+    }
+
+    @Test
+    void rejectsBusyOfACallThatOnlyEndedDuringAnOverload() {
+        run.addProcessorLoad(0, 20, 30);
+        run.addProcessorLoad(20, 30, 100);
+        run.addLookup(KeyId.ofService(0), 13.6, 22.9, BUSY);
+        run.addLookup(KeyId.ofService(0), 13.8, 23.1, BUSY);
+
+        assertCounts(1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 5, true", "10, 4, false", "10, 0, false", "4, 2, true", "4, 1, false", "0, 0, false"})
+    void excusesBusyOnlyAtHalfOfTheGoodputOfTheLowestLoad(int baseGoodput, int surgeGoodput, boolean excused) {
+        run.addProcessorLoad(0, 20, 30);
+        run.addProcessorLoad(20, 30, 100);
+        for (int second = 0; second < 1000; second++) {
+            boolean surging = second >= 20 && second < 30;
+            for (int index = 0; index < 10; index++) {
+                boolean answered = index < (surging ? surgeGoodput : baseGoodput);
+                run.addLookup(KeyId.ofMissing(0), second, second + 0.5, answered ? NOT_FOUND : UNAVAILABLE);
+            }
+        }
+        run.addLookup(KeyId.ofService(0), 20.2, 29.5, BUSY);
+
+        assertCounts(excused ? 1 : 0, excused ? 0 : 1);
+        assertThat(run.checkHistory(0).getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR))
+                .isEqualTo(excused ? 0 : 1);
+    }
+
+    @Test
+    void countsOnlyFailuresWithoutAViolationAsExcused() {
+        run.addProcessorLoad(0, 20, 30);
+        run.addProcessorLoad(20, 30, 100);
+        run.addFault(FaultInterval.Kind.PAUSED, 50, 60, 0, 1, 2);
+        run.addLookup(25, BUSY);
+        run.addLookup(40, BUSY);
+        run.addPublish(40, BUSY);
+        run.addLookup(55, UNAVAILABLE);
+        run.addPublish(55, UNAVAILABLE);
+
+        assertThat(ExcusedCounts.of(run.checkHistory(0))).isEqualTo(new ExcusedCounts(3, 1, 0));
+    }
+
+    @Test
+    void goodputIsCountedInTheIntervalInWhichALookupEnds() {
+        run.addLookup(KeyId.ofMissing(0), -1, 1, NOT_FOUND);
+        run.addLookup(KeyId.ofMissing(0), 8, 12, NOT_FOUND);
+        run.addLookup(KeyId.ofMissing(0), 9, 13, NOT_FOUND);
+        run.addLookup(KeyId.ofMissing(0), 9, 13, BUSY);
+
+        assertThat(run.checkHistory(0).timeline().intervals().subList(0, 3))
+                .extracting("completedLookupCount")
+                .containsExactly(1L, 2L, 0L);
     }
 
     private void assertCounts(long excusedCount, long violationCount) {

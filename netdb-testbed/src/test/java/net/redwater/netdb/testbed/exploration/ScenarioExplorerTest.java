@@ -43,8 +43,8 @@ class ScenarioExplorerTest {
 
     @Test
     void firstSeedsOfTheTargetedPatternsHaveNoViolation() {
-        assertThat(ScenarioExplorer.exploreSeeds(
-                        LongStream.range(17, 25).toArray(), 2, (completedCount, failure) -> {}))
+        assertThat(ScenarioExplorer.exploreSeeds(LongStream.range(17, 25).toArray(), 2, (completedCount, failure) -> {})
+                        .failures())
                 .extracting(SeedFailure::formatLine)
                 .isEmpty();
     }
@@ -55,9 +55,10 @@ class ScenarioExplorerTest {
         List<Integer> completedCounts = new ArrayList<>();
 
         List<SeedFailure> failures = ScenarioExplorer.exploreSeeds(
-                LongStream.rangeClosed(1, seedCount).toArray(),
-                2,
-                (completedCount, failure) -> completedCounts.add(completedCount));
+                        LongStream.rangeClosed(1, seedCount).toArray(),
+                        2,
+                        (completedCount, failure) -> completedCounts.add(completedCount))
+                .failures();
 
         assertThat(completedCounts).hasSize(seedCount).isSorted();
         assertThat(failures).isEmpty();

@@ -85,7 +85,8 @@ class ReportTest {
         assertThat(surge.path("datagrams_per_success").asDouble()).isEqualTo(50);
         assertThat(surge.path("datagrams_per_added_success").asDouble()).isEqualTo(25);
         assertThat(surge.path("datagrams_per_router_second").asDouble()).isEqualTo(7.5);
-        assertThat(report.formatSummary()).containsPattern("10 +3.00 +2.00 +\\d+ +900 +20 +5.00 +0 +50.0 +1.00 +0");
+        assertThat(report.formatSummary())
+                .containsPattern("10 +3.00 +2.00 +0.00 +\\d+ +900 +20 +5.00 +0 +50.0 +1.00 +0");
     }
 
     @Test
