@@ -18,7 +18,9 @@ was `SAVED` within a second: 6,687 wrong answers in `stolen-keys`. The options w
 The cost is the one for which it was first rejected. A record that outranks an unseen withdrawal must outrank the delegations before it,
 so the first option is the only one without memory. Once the network has deleted the withdrawal, a master key would return to
 milliseconds, below what a client or a late replica may still hold. The withdrawing router does not: `DelegationMemory` already kept
-its version without a time limit, and the signer now continues from it. Another router cannot know it.
+its version without a time limit, and the signer now continues from it. Another router cannot know it, so readers
+allow for that: a master key's version of that range hides no record after its retention, and a remembered version yields to a master key's
+record that was published after its expiry.
 
 The version had included the service's clock offset of up to 2 s, so it also retired delegations issued up to 3 s later. The offset is
 now left out, and the result waits for the end of the second.

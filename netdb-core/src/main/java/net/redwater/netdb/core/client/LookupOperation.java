@@ -247,8 +247,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     private boolean isRolledBack() {
         SignedRecord record = tally.getNewestRecord();
-        return versionSlot.getHighestVersion().stamp().isNewerThan(tally.getNewestStamp())
-                || (record != null && versionSlot.isRetired(record));
+        return record == null
+                ? versionSlot.getHighestVersion().stamp().isNewerThan(VersionStamp.NONE)
+                : versionSlot.isSuperseded(record) || versionSlot.isRetired(record);
     }
 
     /** The copy replaces only an older live record. Replicas that have none are no evidence that it is the newest. */

@@ -1,9 +1,12 @@
 package net.redwater.netdb.core.client;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -33,6 +36,11 @@ final class ReadTally {
     private final ReplicaReplies replies = new ReplicaReplies();
     private @Nullable SignedRecord newestRecord;
 
+    /** Master keys' versions in the delegations' range whose retention has ended. Another router may have continued below them. */
+    private final Set<VersionStamp> obsoleteStamps = new HashSet<>();
+
+    private @Nullable SignedRecord obsoleteRecord;
+
     /** The wall time that chose the routing key, and that of the latest response. */
     private final long startWallMillis;
 
@@ -51,7 +59,7 @@ final class ReadTally {
     /** Returns the newest authentic record received, which may have expired. */
     @Nullable
     SignedRecord getNewestRecord() {
-        return newestRecord;
+        return newestRecord == null ? obsoleteRecord : newestRecord;
     }
 
     VersionStamp getNewestStamp() {
@@ -127,7 +135,7 @@ final class ReadTally {
     private int getReadyGroupMask(Contact replica) {
         return replies.findReply(replica) instanceof DirectoryReply.Answer answer
                         && isTimeShared(answer)
-                        && !answer.stamp().isNewerThan(getNewestStamp())
+                        && isBacked(answer)
                 ? answer.groupMask()
                 : 0;
     }
@@ -148,8 +156,11 @@ final class ReadTally {
     }
 
     boolean hasUnbackedClaim(Contact replica) {
-        return replies.findReply(replica) instanceof DirectoryReply.Answer answer
-                && answer.stamp().isNewerThan(getNewestStamp());
+        return replies.findReply(replica) instanceof DirectoryReply.Answer answer && !isBacked(answer);
+    }
+
+    private boolean isBacked(DirectoryReply.Answer answer) {
+        return !answer.stamp().isNewerThan(getNewestStamp()) || obsoleteStamps.contains(answer.stamp());
     }
 
     /** Returns a number that grows with each replica that is heard for the first time, and with each answer that counts. */
@@ -184,11 +195,20 @@ final class ReadTally {
 
     /** Makes the newest record at least as new as {@code claim}, taking it from {@code attachment} if necessary. */
     private void verifyClaim(DirectoryReply.Answer claim, byte[] attachment) throws InvalidRecordException {
-        if (!claim.stamp().isNewerThan(getNewestStamp())) {
+        if (isBacked(claim)) {
             return;
         }
         SignedRecord record = context.validateAttachment(key, attachment);
-        if (record.getStamp().isNewerThan(getNewestStamp())) {
+        if (record.getHeader().delegation() == null
+                && Delegation.isDelegatedVersion(record.getHeader().version())
+                && !context.network()
+                        .parameters()
+                        .isRetained(
+                                record.getHeader(),
+                                context.environment().clock().getWallTimeMillis())) {
+            obsoleteStamps.add(record.getStamp());
+            obsoleteRecord = record;
+        } else if (record.getStamp().isNewerThan(getNewestStamp())) {
             newestRecord = record;
         }
         if (claim.stamp().isNewerThan(record.getStamp())) {

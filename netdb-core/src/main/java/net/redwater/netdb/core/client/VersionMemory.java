@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -25,14 +26,14 @@ final class VersionMemory {
     private static final int INDEX_BYTES = 2 * Long.BYTES;
     private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.BYTES;
 
-    /** A version, and the wall time until which a lookup can return it; that is 0 for a withdrawal. */
+    /** A version, and the wall time until which a lookup can return it; for a withdrawal that is its negated expiry, or 0. */
     record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
         static final SeenVersion NONE = new SeenVersion(VersionStamp.NONE, 0);
 
         static SeenVersion of(SignedRecord record) {
             return new SeenVersion(
                     record.getStamp(),
-                    record.isWithdrawal() ? 0 : record.getHeader().expiresAtMillis());
+                    (record.isWithdrawal() ? -1 : 1) * record.getHeader().expiresAtMillis());
         }
 
         boolean isLive(Clock clock) {
@@ -133,6 +134,20 @@ final class VersionMemory {
             };
             delegations.retireDelegations(slotKey, record, outcomeCollector);
             saveStamp(record, outcomeCollector);
+        }
+
+        /**
+         * Returns whether the highest version supersedes {@code record}. A master key returns to millisecond versions once the
+         * network has deleted a higher one, so its record counts if it was published after that one's expiry.
+         */
+        boolean isSuperseded(SignedRecord record) {
+            SeenVersion seen = getHighestVersion();
+            boolean resumed = record.getHeader().delegation() == null
+                    && Delegation.isDelegatedVersion(seen.stamp().version())
+                    && seen.liveUntilMillis() != 0
+                    && record.getHeader().publishTimeMillis()
+                            >= Math.abs(seen.liveUntilMillis()) + parameters.maxClockSkewMillis();
+            return seen.stamp().isNewerThan(record.getStamp()) && !resumed;
         }
 
         /** Returns whether the identity has seen a later delegation than that of {@code record}, however long ago. */

@@ -184,6 +184,28 @@ class DelegationTest {
         assertFound(reader, master, record);
     }
 
+    @Test
+    void anotherRouterResumesAfterAWithdrawalThatAClientAndAReplicaStillHold() {
+        assertThat(network.awaitResult(host.getPublisher(master)::withdraw)).isInstanceOf(OperationResult.Saved.class);
+        SimulatedRouter replica = network.getClosestReplicas(master.address()).get(0);
+        // Its successor keeps a copy for a whole retention, so the network deletes the withdrawal later.
+        replica.crash();
+        network.advanceTime(600_000);
+        assertThat(reader.lookup(master.address())).isEqualTo(new OperationResult.NotFound(true));
+        network.advanceTime(500_000);
+        assertThat(assertSaved(network.getRouter(23), master, record)
+                        .getHeader()
+                        .version())
+                .isLessThan(network.getTimeMillis() + 60_000);
+        assertFound(reader, master, record);
+
+        replica.start();
+        network.advanceTime(180_000);
+        for (int count = 0; count < 20; count++) {
+            assertFound(network.getRouter(19 + count % 4), master, record);
+        }
+    }
+
     private ServiceIdentity delegate(long validityMillis) {
         Instant now = Instant.ofEpochMilli(network.getTimeMillis());
         return master.delegate(network.getCrypto(), now, now.plusMillis(validityMillis));
