@@ -40,7 +40,6 @@ final class Parsers {
                     "core.membership.maintenance.Gossip#decode",
                     "core.membership.probe.ProbeReply#decode",
                     "core.membership.poll.Vote#decode",
-                    "core.membership.hotkey.HotKeyList#read",
                     "core.membership.hotkey.HotKeyNotice#read",
                     "core.membership.state.SharedSettings#decode",
                     "core.membership.roster.Roster#decodeMembers",

@@ -5,12 +5,8 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.Tunnel;
 
-/**
- * One request of an operation, through one tunnel. {@code index} counts from 0; the times are monotonic.
- *
- * @param hedge whether the previous attempt is still in flight and late, with no sign that its tunnel has failed
- */
-record Attempt(int index, Tunnel tunnel, long startMillis, long deadlineMillis, boolean hedge) {
+/** One request of an operation, through one tunnel. {@code index} counts from 0; the times are monotonic. */
+record Attempt(int index, Tunnel tunnel, long startMillis, long deadlineMillis) {
     /** The first hop knows the origin's address, so it must not also receive the key as a replica (R11). */
     boolean canReach(Contact floodfill) {
         List<RecordKey> relayKeys = tunnel.getRelayKeys();

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.client.HedgeBudget.Evidence;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -45,8 +46,10 @@ final class AttemptScheduler {
         @Nullable
         Request createRequest(Attempt attempt);
 
-        /** Returns how long the last relay usually takes for the latest request. */
-        long getFanOutMillis(Attempt attempt, Request request);
+        /** Returns how long the last relay usually takes for the latest attempt, if a later response is worth a hedge. */
+        default OptionalLong getFanOutMillis(Attempt attempt) {
+            return OptionalLong.empty();
+        }
 
         /** Returns whether {@code response} has brought the operation closer to its result. */
         boolean handleResponse(Attempt attempt, Response response);
@@ -154,7 +157,7 @@ final class AttemptScheduler {
                 if (tunnel == null) {
                     setTimer(nowMillis + POLL_INTERVAL_MILLIS);
                 } else {
-                    sendAttempt(tunnel, false);
+                    sendAttempt(tunnel);
                 }
             }
             case AWAITING_RESPONSE -> {
@@ -199,8 +202,7 @@ final class AttemptScheduler {
 
     private boolean tryHedge(long nowMillis) {
         boolean lost = nowMillis >= attempts.getLossMillis();
-        boolean withdrawn = attempts.isLatestWithdrawn();
-        boolean isDue = lost || withdrawn || nowMillis >= dueMillis;
+        boolean isDue = lost || attempts.isLatestWithdrawn() || nowMillis >= dueMillis;
         if (!isDue || refused || !hasSlack(lost)) {
             return false;
         }
@@ -213,7 +215,7 @@ final class AttemptScheduler {
         if (!context.hedgeBudget().tryAcquireToken(evidence)) {
             return false;
         }
-        sendAttempt(tunnel, !lost && !withdrawn);
+        sendAttempt(tunnel);
         return true;
     }
 
@@ -241,8 +243,8 @@ final class AttemptScheduler {
         return operation.isTableUsable() ? attempts.selectTunnel(includesWithheld) : null;
     }
 
-    private void sendAttempt(Tunnel tunnel, boolean hedge) {
-        Attempt attempt = new Attempt(attempts.getCount(), tunnel, context.getMonotonicMillis(), deadlineMillis, hedge);
+    private void sendAttempt(Tunnel tunnel) {
+        Attempt attempt = new Attempt(attempts.getCount(), tunnel, context.getMonotonicMillis(), deadlineMillis);
         attempts.addAttempt(attempt);
         Request request = operation.createRequest(attempt);
         if (request == null) {
@@ -254,7 +256,10 @@ final class AttemptScheduler {
         long roundTripMillis = attempts.getRoundTripMillis(tunnel)
                 + context.environment().scheduler().estimateQueueingMillis(ROUND_TRIP_LINK_COUNT);
         state = State.AWAITING_RESPONSE;
-        dueMillis = attempt.startMillis() + roundTripMillis + operation.getFanOutMillis(attempt, request);
+        OptionalLong fanOutMillis = operation.getFanOutMillis(attempt);
+        dueMillis = fanOutMillis.isPresent()
+                ? attempt.startMillis() + roundTripMillis + fanOutMillis.getAsLong()
+                : deadlineMillis;
         attempts.sendRequest(
                 attempt,
                 request.withPriority(isUrgent ? settings.firstPriority() : Priority.RETRY),

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of a lookup that asks the key's replicas themselves. */
 final class DirectLookup {
-    /** A query and a pull on distant links. An earlier hedge is rarely answered first. */
-    private static final long MIN_FAN_OUT_MILLIS = 400;
 
     private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
 
@@ -46,7 +44,7 @@ final class DirectLookup {
     @Nullable
     Request createRequest(Attempt attempt, ReplicaGroups groups, boolean rolledBack) {
         if (state == State.FIRST_QUORUM) {
-            return attempt.hedge() ? createHedgeRequest(attempt, groups) : createFirstRequest(attempt, groups);
+            return createFirstRequest(attempt, groups);
         }
         // If no answer is missing, the last one came while it could not end the lookup, as with an unverified clock.
         boolean asksAll = rolledBack
@@ -85,16 +83,6 @@ final class DirectLookup {
                 && (attempt.index() >= MAX_SINGLE_COPY_ATTEMPT_COUNT || hasClosestGroupAnswered(groups));
     }
 
-    /** A request that waits for every replica may take until its timeout, so it is hedged only then. */
-    long getFanOutMillis(Attempt attempt, Request request) {
-        boolean expectsQuorum = state == State.FIRST_QUORUM
-                ? attempt.index() == 0
-                : !request.rules().isEmpty();
-        return expectsQuorum
-                ? getUsualFanOutMillis(attempt)
-                : request.timeoutMillis() + SentAttempts.OVERDUE_MARGIN_MILLIS;
-    }
-
     void handleResponse(Attempt attempt, Response response) {
         tally.recordResponse(attempt, response);
         state = state == State.FIRST_QUORUM ? State.MISSING_QUORUM : State.ALL_MISSING;
@@ -117,20 +105,6 @@ final class DirectLookup {
                 CompletionRules.create(targets, quorums, member -> false),
                 1,
                 getFanOutTimeoutMillis(attempt));
-    }
-
-    /**
-     * The first response is lost, or late because replicas are silent. Both groups complete the lookup in the first case, and
-     * the short timeout delivers the seniors' answers soon in the second.
-     */
-    private @Nullable Request createHedgeRequest(Attempt attempt, ReplicaGroups groups) {
-        List<Contact> targets =
-                groups.getMembers().stream().filter(attempt::canReach).toList();
-        List<Quorum> quorums = List.of(
-                QuorumPolicy.getGroupReadQuorum(groups.senior()), QuorumPolicy.getGroupReadQuorum(groups.closest()));
-        List<Request.CompletionRule> rules = CompletionRules.create(targets, quorums, member -> false);
-        int timeoutMillis = (int) Math.min(getUsualFanOutMillis(attempt), Request.MAX_TIMEOUT_MILLIS);
-        return createQueries(targets, false, rules, 1, timeoutMillis);
     }
 
     /** A replica with an unbacked claim may be lying, so one more reply is awaited, unless that needs every target. */
@@ -162,10 +136,6 @@ final class DirectLookup {
         List<Request.Target> queries = new ArrayList<>(targets.size());
         targets.forEach(member -> queries.add(new Request.Target(member, payload, spares)));
         return queries.isEmpty() ? null : new Request(queries, rules, attachmentLimit, null, false, timeoutMillis);
-    }
-
-    private static long getUsualFanOutMillis(Attempt attempt) {
-        return Math.max(MIN_FAN_OUT_MILLIS, attempt.tunnel().getRoundTripMillis() * 3 / 4);
     }
 
     /** A last relay awaits silent replicas for less time if its response would otherwise miss the lookup's deadline. */

@@ -5,10 +5,12 @@ import java.util.Map;
 import java.util.Objects;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.directory.Referral;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ final class HotKeys {
 
     /** A last relay can forge refusals, to recognize the identity's next lookup of the key by its route. */
     private static final long ASSUMED_RETENTION_MILLIS = 30_000;
+
+    private static final long FALLBACK_INTERVAL_MILLIS = 30_000;
 
     /** As many as a client's pool has tunnels. */
     private static final int MAX_ROUTE_COUNT = 4;
@@ -58,10 +62,13 @@ final class HotKeys {
         Referral referral = Referral.NONE;
         long expiryMillis;
         int answerCount = 1;
+        long nextFallbackMillis = Long.MIN_VALUE;
     }
 
     private final Environment environment;
     private final Map<RecordKey, Entry> entries = new BoundedMap<>(MAX_KEY_COUNT);
+
+    private HotKeyList newKeys = HotKeyList.EMPTY;
 
     HotKeys(Environment environment) {
         this.environment = environment;
@@ -95,8 +102,14 @@ final class HotKeys {
         }
     }
 
-    /** Adds a key for which the router's list has {@code listedProxyCount}, unless that is 0 or the replicas have stated otherwise. */
-    void adoptListing(RecordKey key, int listedProxyCount) {
+    /** Records the new hot keys that the answers to one lookup name. They reach an identity long before its router's next poll. */
+    void recordVotes(List<HotKeyList> votes) {
+        newKeys = newKeys.applyVotes(votes);
+    }
+
+    /** Adds a key that the router's {@code polledKeys} or the latest answers list, unless its replicas have stated otherwise. */
+    void adoptListing(RecordKey key, RoutingKey routingKey, HotKeyList polledKeys) {
+        int listedProxyCount = Math.max(polledKeys.getProxyCount(routingKey), newKeys.getProxyCount(routingKey));
         if (listedProxyCount > 0 && findEntry(key) == null) {
             putEntry(key, new Referral(listedProxyCount, 100), ASSUMED_RETENTION_MILLIS);
         }
@@ -108,7 +121,22 @@ final class HotKeys {
         if (entry != null) {
             entry.routes.put(tunnel.getRelayKeys(), route);
             entry.answerCount = route.proxies().size();
+            entry.nextFallbackMillis = Long.MIN_VALUE;
         }
+    }
+
+    /**
+     * Returns whether a lookup may ask the replicas as proxies. That helps against faulty proxies, but if the proxies fail because a
+     * crowd has saturated the replicas, it keeps them so. Only a success allows another soon.
+     */
+    boolean tryAcquireFallback(RecordKey key) {
+        Entry entry = findEntry(key);
+        long nowMillis = environment.clock().getMonotonicMillis();
+        if (entry == null || nowMillis < entry.nextFallbackMillis) {
+            return false;
+        }
+        entry.nextFallbackMillis = nowMillis + FALLBACK_INTERVAL_MILLIS;
+        return true;
     }
 
     /** Forgets the proxies of {@code route}, unless a concurrent lookup has replaced them. */

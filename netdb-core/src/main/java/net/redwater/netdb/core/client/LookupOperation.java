@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.directory.Referral;
@@ -84,7 +85,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 new AttemptScheduler.Settings(AttemptQueue.Rank.LOOKUP, Priority.FIRST_ATTEMPT, backoff),
                 ticket);
         context.hotKeys()
-                .adoptListing(target.getKey(), context.membership().getHotKeys().getProxyCount(routingKey));
+                .adoptListing(target.getKey(), routingKey, context.membership().getHotKeys());
         Referral referral = getReferral();
         state = referral.isHot() && environment.random().nextInt(100) < referral.proxiedPercent()
                 ? State.ASKING_PROXIES
@@ -121,11 +122,12 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return direct.createRequest(attempt, groups, rolledBack);
     }
 
+    /** A direct response is late mostly because replicas are, and a hedge would ask the same ones (journal/hedges.md). */
     @Override
-    public long getFanOutMillis(Attempt attempt, Request request) {
+    public OptionalLong getFanOutMillis(Attempt attempt) {
         return proxied != null && proxied.hasSent(attempt)
-                ? proxied.getFanOutMillis(attempt)
-                : direct.getFanOutMillis(attempt, request);
+                ? OptionalLong.of(proxied.getFanOutMillis(attempt))
+                : OptionalLong.empty();
     }
 
     @Override

@@ -78,10 +78,11 @@ final class ProxiedLookup {
     Request createRequest(Attempt attempt, ReplicaGroups groups, Referral referral) {
         sentRequests.forEach((failed, sent) -> context.hotKeys().removeProxies(key, failed.tunnel(), sent.route()));
         long ageMillis = attempt.startMillis() - startMillis;
-        List<Contact> replicas =
-                ageMillis >= REPLICAS_DELAY_MILLIS && state != State.REPLICAS && !sentRequests.isEmpty()
-                        ? selector.selectReplicas(attempt, groups.closest())
-                        : List.of();
+        List<Contact> replicas = ageMillis >= REPLICAS_DELAY_MILLIS
+                        && !sentRequests.isEmpty()
+                        && context.hotKeys().tryAcquireFallback(key)
+                ? selector.selectReplicas(attempt, groups.closest())
+                : List.of();
         HotKeys.Route route = getRoute(attempt, referral);
         if (!replicas.isEmpty()) {
             state = State.REPLICAS;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
@@ -20,6 +21,7 @@ final class ReferralVote {
     static void updateHotKeys(ClientContext context, RecordKey key, ReplicaGroups groups, ReadTally tally) {
         HotKeys hotKeys = context.hotKeys();
         ReplicaReplies replies = tally.getReplies();
+        hotKeys.recordVotes(collectAnswerFields(groups.getMembers(), replies, DirectoryReply.Answer::newHotKeys));
         if (isReferred(groups, tally) || areSaturated(context, groups, replies)) {
             hotKeys.assumeReferral(key);
         }
@@ -69,8 +71,8 @@ final class ReferralVote {
      * group, so the value is kept within the range of the seniors' values, and without a senior's answer there is none.
      */
     static Optional<Referral> findReferral(ReplicaGroups groups, ReplicaReplies replies) {
-        List<Referral> senior = getReferrals(groups.senior(), replies);
-        List<Referral> all = getReferrals(groups.getMembers(), replies);
+        List<Referral> senior = collectAnswerFields(groups.senior(), replies, DirectoryReply.Answer::referral);
+        List<Referral> all = collectAnswerFields(groups.getMembers(), replies, DirectoryReply.Answer::referral);
         int faultCount = QuorumPolicy.getMaxFaultCount(groups.closest());
         if (senior.isEmpty() || all.size() <= faultCount) {
             return Optional.empty();
@@ -89,13 +91,14 @@ final class ReferralVote {
         return Math.max(seniorRange.getMin(), Math.min(seniorRange.getMax(), median));
     }
 
-    private static List<Referral> getReferrals(List<Contact> replicas, ReplicaReplies replies) {
-        List<Referral> referrals = new ArrayList<>();
+    private static <T> List<T> collectAnswerFields(
+            List<Contact> replicas, ReplicaReplies replies, Function<DirectoryReply.Answer, T> field) {
+        List<T> values = new ArrayList<>();
         for (Contact replica : replicas) {
             if (replies.findReply(replica) instanceof DirectoryReply.Answer answer) {
-                referrals.add(answer.referral());
+                values.add(field.apply(answer));
             }
         }
-        return referrals;
+        return values;
     }
 }

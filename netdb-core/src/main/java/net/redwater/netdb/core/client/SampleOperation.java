@@ -93,11 +93,6 @@ final class SampleOperation implements AttemptScheduler.Operation {
     }
 
     @Override
-    public long getFanOutMillis(Attempt attempt, Request request) {
-        return request.timeoutMillis();
-    }
-
-    @Override
     public boolean handleResponse(Attempt attempt, Response response) {
         int previousCount = relaysBySource.size();
         for (Response.Reply reply : response.replies()) {

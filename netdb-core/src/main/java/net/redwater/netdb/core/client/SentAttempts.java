@@ -19,7 +19,7 @@ final class SentAttempts {
     private static final long PLAUSIBLE_ROUND_TRIP_MILLIS = 700;
 
     /** Allows for jitter when a last relay responds at its timeout. */
-    static final long OVERDUE_MARGIN_MILLIS = 100;
+    private static final long OVERDUE_MARGIN_MILLIS = 100;
 
     /** Beyond this many requests in flight on one tunnel, the next takes another, so that a burst has the bandwidth of all. */
     private static final int REQUESTS_PER_TUNNEL = 8;

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -152,8 +153,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     @Override
-    public long getFanOutMillis(Attempt attempt, Request request) {
-        return Math.max(MIN_FAN_OUT_MILLIS, 2 * attempt.tunnel().getRoundTripMillis());
+    public OptionalLong getFanOutMillis(Attempt attempt) {
+        return OptionalLong.of(Math.max(MIN_FAN_OUT_MILLIS, 2 * attempt.tunnel().getRoundTripMillis()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.directory;
 
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -35,8 +36,10 @@ public sealed interface DirectoryReply {
      *
      * @param groupMask the key's groups in which the replica is ready, or none if its table has expired; see {@link ReplicaGroups#isAnswerCounted}
      * @param timeMillis the replica's wall time, which the constructor truncates to seconds modulo 24 days
+     * @param newHotKeys the keys that have become hot since some routers last polled; an attestation has none
      */
-    record Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis) implements DirectoryReply {
+    record Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis, HotKeyList newHotKeys)
+            implements DirectoryReply {
         /** A flag, the mask and the time. With 3 bytes, the 7 answers to a lookup of a missing key still fit a small cell. */
         public static final int HEADER_BYTES = 3;
 
@@ -46,6 +49,10 @@ public sealed interface DirectoryReply {
 
         public Answer {
             timeMillis = Math.floorMod(timeMillis, TIME_PERIOD_MILLIS) / 1000 * 1000;
+        }
+
+        public Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis) {
+            this(stamp, groupMask, referral, timeMillis, HotKeyList.EMPTY);
         }
 
         /** Creates an answer that counts in both groups. */
@@ -68,8 +75,11 @@ public sealed interface DirectoryReply {
             return new Answer(
                     reader.getRemaining() < VersionStamp.BYTES ? VersionStamp.NONE : VersionStamp.read(reader),
                     header >> TIME_BITS,
-                    reader.getRemaining() > 0 ? Referral.read(reader) : Referral.NONE,
-                    header * 1000L);
+                    reader.getRemaining() % HotKeyList.ENTRY_BYTES == Referral.BYTES
+                            ? Referral.read(reader)
+                            : Referral.NONE,
+                    header * 1000L,
+                    HotKeyList.readRemaining(reader, HotKeyList.MAX_NEW_KEY_COUNT));
         }
 
         /** Returns whether the replica's clock showed a time from {@code startMillis} to {@code endMillis}, give or take {@code skewMillis}. */
@@ -79,7 +89,11 @@ public sealed interface DirectoryReply {
                     <= endMillis + skewMillis;
         }
 
-        /** Writes all fields, also those that {@link #encode} omits. */
+        public Answer withNewHotKeys(HotKeyList keys) {
+            return new Answer(stamp, groupMask, referral, timeMillis, keys);
+        }
+
+        /** Writes the fields that an attestation signs, also those that {@link #encode} omits. */
         public void writeFixedSize(ByteWriter writer) {
             stamp.write(writeHeader(writer));
             referral.write(writer);
@@ -100,7 +114,7 @@ public sealed interface DirectoryReply {
             if (!referral.equals(Referral.NONE)) {
                 referral.write(writer);
             }
-            return writer.toByteArray();
+            return newHotKeys.write(writer).toByteArray();
         }
     }
 

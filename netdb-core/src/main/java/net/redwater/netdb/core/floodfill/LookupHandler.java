@@ -61,7 +61,7 @@ final class LookupHandler {
             if (referral.isHot()) {
                 referralCounter.increment();
             }
-            return answer.encode();
+            return answer.withNewHotKeys(referralPolicy.getNewHotKeys()).encode();
         });
     }
 

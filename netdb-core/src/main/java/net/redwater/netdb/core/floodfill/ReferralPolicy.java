@@ -4,6 +4,7 @@ import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -61,6 +62,10 @@ final class ReferralPolicy {
                 rateMonitor.recordProxiedLookups(
                         query.challenge().routingKey(), proxy, query.lookupCount(), clock.getMonotonicMillis()),
                 record);
+    }
+
+    HotKeyList getNewHotKeys() {
+        return membership.getNewHotKeys();
     }
 
     /** Counts a direct lookup, and returns whether to refuse it. */

@@ -276,6 +276,11 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public HotKeyList getNewHotKeys() {
+        return hotKeyRegistry.getNewKeys();
+    }
+
+    @Override
     public void reportHotKey(RoutingKey routingKey, int proxyCount) {
         hotKeyRegistry.reportHotKey(routingKey, proxyCount);
     }

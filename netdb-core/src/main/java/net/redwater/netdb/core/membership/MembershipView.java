@@ -86,6 +86,11 @@ public interface MembershipView {
         return HotKeyList.EMPTY;
     }
 
+    /** Returns the hot keys that this floodfill adds to its answers, because polls have not brought them to every router yet. */
+    default HotKeyList getNewHotKeys() {
+        return HotKeyList.EMPTY;
+    }
+
     /** Reports that this floodfill refers the lookups of {@code routingKey} to {@code proxyCount} proxies (O6). */
     default void reportHotKey(RoutingKey routingKey, int proxyCount) {}
 

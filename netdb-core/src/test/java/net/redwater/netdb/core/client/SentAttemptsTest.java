@@ -26,7 +26,7 @@ class SentAttemptsTest {
         ReadyMembership membership = () -> FloodfillTable.of(List.of(new Floodfill(firstHop, 0)));
         SentAttempts attempts = new SentAttempts(new FixedPool(tunnels), membership);
 
-        attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0, false));
+        attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0));
 
         assertThat(attempts.selectTunnel(false)).isEqualTo(tunnels.get(2));
     }

@@ -42,6 +42,19 @@ class HotKeyListTest {
     }
 
     @Test
+    void floodfillsNameANewKeyInTheirAnswersUntilEveryRouterHasPolled() {
+        witness.getMembership().reportHotKey(KEY, 3);
+        cluster.advanceTime(1000);
+        assertThat(cluster.getRouters(0, FOUNDER_COUNT))
+                .filteredOn(router -> router.getMembership().getNewHotKeys().getProxyCount(KEY) == 4)
+                .hasSizeGreaterThan(FOUNDER_COUNT - 3);
+
+        cluster.advanceTime(30_000);
+        assertThat(cluster.getRunningRouters())
+                .allMatch(router -> router.getMembership().getNewHotKeys().equals(HotKeyList.EMPTY));
+    }
+
+    @Test
     void keyThatStaysHotCostsOneNoticeAMinute() {
         AtomicInteger noticeCount = new AtomicInteger();
         cluster.getRunningRouters()

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /**
  * The routing keys whose lookups should go to proxies. It affects only the route of a lookup, never a result.
@@ -18,7 +19,12 @@ import net.redwater.netdb.core.wire.ByteWriter;
 public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
     public static final HotKeyList EMPTY = new HotKeyList(Map.of());
 
-    static final int MAX_KEY_COUNT = 32;
+    public static final int ENTRY_BYTES = Integer.BYTES;
+    public static final int MAX_KEY_COUNT = 32;
+
+    /** How many an answer carries. With a referral they are shorter than a stamp, so its length tells which fields it has. */
+    public static final int MAX_NEW_KEY_COUNT = 3;
+
     static final int MAX_LEVEL = 3;
 
     /** Liars who made a key hot for one router alone could recognize that router's lookups of it, so a majority is not enough. */
@@ -26,9 +32,14 @@ public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
 
     private static final double MIN_VOTE_FRACTION = 0.75;
 
-    public static HotKeyList read(ByteReader reader) {
+    /** Reads the rest of {@code reader}, or throws {@link MalformedMessageException}. */
+    public static HotKeyList readRemaining(ByteReader reader, int maxKeyCount) {
+        if (reader.getRemaining() > maxKeyCount * ENTRY_BYTES) {
+            throw new MalformedMessageException(
+                    "hot keys take " + reader.getRemaining() + " bytes, expected at most " + maxKeyCount * ENTRY_BYTES);
+        }
         Map<Integer, Integer> levels = new TreeMap<>();
-        for (int count = reader.readBoundedU8("hot key count", MAX_KEY_COUNT); count > 0; count--) {
+        while (reader.getRemaining() > 0) {
             int entry = reader.readInt();
             levels.put(entry & ~MAX_LEVEL, entry & MAX_LEVEL);
         }
@@ -48,15 +59,18 @@ public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
     }
 
     public ByteWriter write(ByteWriter writer) {
-        writer.writeU8(levelsByPrefix.size());
+
         levelsByPrefix.forEach((prefix, level) -> writer.writeInt(prefix | level));
         return writer;
     }
 
-    /** Returns the keys on which the {@code votes} of one poll agree, each at its median level, or this list if they are too few. */
+    /** Returns the keys on which the {@code votes} of one poll or lookup agree, each at its median level, or this list if they are too few. */
     public HotKeyList applyVotes(List<HotKeyList> votes) {
         if (votes.size() < MIN_VOTE_COUNT) {
             return this;
+        }
+        if (votes.stream().allMatch(vote -> vote.levelsByPrefix.isEmpty())) {
+            return EMPTY;
         }
         Map<Integer, List<Integer>> votedLevels = new TreeMap<>();
         for (HotKeyList vote : votes) {

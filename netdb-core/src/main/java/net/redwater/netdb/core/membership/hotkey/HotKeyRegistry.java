@@ -36,11 +36,16 @@ public final class HotKeyRegistry {
     /** Keeps one hostile witness from filling the list. */
     private static final int MAX_KEYS_PER_SIGNER = 2;
 
-    private record Entry(int level, RecordKey signerKey, long receivedAtMillis) {}
+    /** Every router has polled within this time. */
+    private static final long NEW_KEY_MILLIS = 30_000;
+
+    /** {@code raisedAtMillis} is when the key reached its level. */
+    private record Entry(int level, RecordKey signerKey, long receivedAtMillis, long raisedAtMillis) {}
 
     private final MembershipContext context;
     private final LocalRoster local;
     private final Map<Integer, Entry> entriesByPrefix = new TreeMap<>();
+    private long newKeysEndMillis = Long.MIN_VALUE;
 
     public HotKeyRegistry(MembershipContext context, LocalRoster local) {
         this.context = context;
@@ -51,6 +56,22 @@ public final class HotKeyRegistry {
         removeExpiredEntries();
         Map<Integer, Integer> levels = new TreeMap<>();
         entriesByPrefix.forEach((prefix, entry) -> levels.put(prefix, entry.level()));
+        return new HotKeyList(levels);
+    }
+
+    /** Returns the hottest of the keys that some routers' polls have not brought yet. */
+    public HotKeyList getNewKeys() {
+        long nowMillis = context.getMonotonicMillis();
+        if (nowMillis >= newKeysEndMillis) {
+            return HotKeyList.EMPTY;
+        }
+        Map<Integer, Integer> levels = new TreeMap<>();
+        entriesByPrefix.entrySet().stream()
+                .filter(entry -> nowMillis - entry.getValue().raisedAtMillis() < NEW_KEY_MILLIS)
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingInt(Entry::level).reversed().thenComparingLong(Entry::raisedAtMillis)))
+                .limit(HotKeyList.MAX_NEW_KEY_COUNT)
+                .forEach(entry -> levels.put(entry.getKey(), entry.getValue().level()));
         return new HotKeyList(levels);
     }
 
@@ -113,9 +134,13 @@ public final class HotKeyRegistry {
     }
 
     private void addNotice(RecordKey signerKey, HotKeyNotice notice) {
-        entriesByPrefix.put(
-                HotKeyList.getPrefix(notice.position()),
-                new Entry(notice.level(), signerKey, context.getMonotonicMillis()));
+        int prefix = HotKeyList.getPrefix(notice.position());
+        long nowMillis = context.getMonotonicMillis();
+        Entry previous = entriesByPrefix.get(prefix);
+        long raisedAtMillis =
+                previous == null || notice.level() > previous.level() ? nowMillis : previous.raisedAtMillis();
+        entriesByPrefix.put(prefix, new Entry(notice.level(), signerKey, nowMillis, raisedAtMillis));
+        newKeysEndMillis = Math.max(newKeysEndMillis, raisedAtMillis + NEW_KEY_MILLIS);
         if (entriesByPrefix.size() > HotKeyList.MAX_KEY_COUNT) {
             entriesByPrefix.remove(Collections.min(
                             entriesByPrefix.entrySet(),

@@ -51,7 +51,7 @@ public record Vote(
                 Digest.read(reader),
                 reader.readU16(),
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
-                HotKeyList.read(reader));
+                HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT));
         reader.requireEnd();
         if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
             throw new MalformedMessageException(
