@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.RecordKey;
@@ -15,7 +14,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.router.Client;
-import net.redwater.netdb.router.Failure;
 import net.redwater.netdb.router.LookupResult.Found;
 import net.redwater.netdb.router.LookupResult.NotFound;
 import net.redwater.netdb.router.Publication;
@@ -29,7 +27,6 @@ import net.redwater.netdb.router.config.ServiceKeyFile;
 
 /** Joins a network, then publishes, looks up, updates and withdraws a service. */
 public final class EmbeddingExample {
-    private static final int MAX_RETRY_COUNT = 30;
     private static final PublicationObserver LAPSE_LOGGER = new PublicationObserver() {
         @Override
         public void handleLapseWarning(Instant expiresAt) {
@@ -39,7 +36,7 @@ public final class EmbeddingExample {
 
     private EmbeddingExample() {}
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    public static void main(String[] arguments) throws IOException {
         if (arguments.length != 2) {
             System.err.println("Usage: java -jar embedding-example.jar NETWORK_FILE DATA_DIRECTORY");
             System.exit(2);
@@ -59,16 +56,15 @@ public final class EmbeddingExample {
 
             ServiceRecord record = createRecord(network, 1);
             try (Publication publication = router.publish(service, record, LAPSE_LOGGER)) {
-                // The router retries a failed first publish by itself; an update also returns the result.
-                runStep("publish", publication.getFirstResult(), () -> publication.update(record), Saved.class);
-                runStep("lookup", () -> client.lookup(service.address()), Found.class);
+                runStep("publish", publication.getFirstResult(), Saved.class);
+                runStep("lookup", client.lookup(service.address()), Found.class);
 
                 ServiceRecord newRecord = createRecord(network, 2);
-                runStep("update", () -> publication.update(newRecord), Saved.class);
-                runStep("lookup", () -> client.lookup(service.address()), Found.class);
+                runStep("update", publication.update(newRecord), Saved.class);
+                runStep("lookup", client.lookup(service.address()), Found.class);
 
-                runStep("withdraw", () -> publication.withdraw(), Saved.class);
-                runStep("lookup", () -> client.lookup(service.address()), NotFound.class);
+                runStep("withdraw", publication.withdraw(), Saved.class);
+                runStep("lookup", client.lookup(service.address()), NotFound.class);
             }
         }
     }
@@ -80,20 +76,9 @@ public final class EmbeddingExample {
         return new ServiceRecord(List.of(entryPoint), Map.of("protocol", "http"));
     }
 
-    private static void runStep(String step, Supplier<CompletableFuture<?>> operation, Class<?> expectedType)
-            throws InterruptedException {
-        runStep(step, operation.get(), operation, expectedType);
-    }
-
-    /** An overloaded router or network replies Busy, with the delay after which to retry. */
-    private static void runStep(
-            String step, CompletableFuture<?> firstAttempt, Supplier<CompletableFuture<?>> retry, Class<?> expectedType)
-            throws InterruptedException {
-        Object result = firstAttempt.join();
-        for (int retryCount = 0; retryCount < MAX_RETRY_COUNT && result instanceof Failure.Busy busy; retryCount++) {
-            Thread.sleep(busy.retryAfter().toMillis());
-            result = retry.get().join();
-        }
+    /** A call waits for tunnels and for capacity by itself, for up to 10 s. */
+    private static void runStep(String step, CompletableFuture<?> call, Class<?> expectedType) {
+        Object result = call.join();
         System.out.println(step + ": " + result);
         if (!expectedType.isInstance(result)) {
             throw new IllegalStateException(step + ": expected " + expectedType.getSimpleName() + ", got " + result);

@@ -58,7 +58,7 @@ final class DevnetLifecycleIT {
                         "both services are republished",
                         () -> lookupVersion(registered) > registeredVersion
                                 && lookupVersion(keptAlive) > keptAliveVersion);
-                withdrawService(publisher, registered);
+                runJsonCommand("service", "withdraw", "--data-dir", publisher, registered.address());
                 runCommand("lookup", "--data-dir", publisher, registered.address())
                         .assertExitCode(1);
 
@@ -71,17 +71,6 @@ final class DevnetLifecycleIT {
                 }
             }
         }
-    }
-
-    /** A BUSY withdrawal has already erased the router's copy of the key, so the retry needs the key file. */
-    private static void withdrawService(Path publisher, TestService service) throws Exception {
-        CommandResult result =
-                NetdbProcess.runCommandOnce("service", "withdraw", "--data-dir", publisher, service.address());
-        if (result.isBusy()) {
-            Thread.sleep(result.getRetryAfter().toMillis());
-            result = runCommand("withdraw", "--data-dir", publisher, "--key", service.keyFile());
-        }
-        result.assertExitCode(0);
     }
 
     private long lookupVersion(TestService service) throws Exception {

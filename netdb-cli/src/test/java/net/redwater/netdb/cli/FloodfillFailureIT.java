@@ -27,7 +27,7 @@ final class FloodfillFailureIT {
             Path publisher = devnet.getRelay(0).dataDirectory();
             TestService service = TestService.create(directory);
             JsonNode first = service.publishRecord(publisher, 1, "first");
-            service.assertFirstLookupReturns(devnet.getRelay(1).dataDirectory(), first);
+            service.assertLookupReturns(devnet.getRelay(1).dataDirectory(), first);
 
             JsonNode closest = runJsonCommand("replicas", "--data-dir", publisher, service.address())
                     .get("closest");
@@ -36,17 +36,17 @@ final class FloodfillFailureIT {
             emptied.killProcess();
             devnet.getMember(closest.get(1)).killProcess();
             // Each step uses another reader, whose version memory cannot hide a stale answer.
-            service.assertFirstLookupReturns(devnet.getRelay(2).dataDirectory(), first);
+            service.assertLookupReturns(devnet.getRelay(2).dataDirectory(), first);
 
             JsonNode second = service.publishRecord(publisher, 2, "second");
             assertThat(second.get("version").asLong())
                     .isGreaterThan(first.get("version").asLong());
-            service.assertFirstLookupReturns(devnet.getRelay(3).dataDirectory(), second);
+            service.assertLookupReturns(devnet.getRelay(3).dataDirectory(), second);
 
             deleteDatabases(emptied.dataDirectory(), "records.*");
             try (NetdbProcess restarted = NetdbProcess.start("router", "--data-dir", emptied.dataDirectory())) {
                 restarted.waitUntil("the floodfill has caught up", () -> {
-                    service.assertFirstLookupReturns(devnet.getRelay(4).dataDirectory(), second);
+                    service.assertLookupReturns(devnet.getRelay(4).dataDirectory(), second);
                     return NetdbProcess.runCommand("status", "--data-dir", emptied.dataDirectory())
                                     .exitCode()
                             == 0;
@@ -55,8 +55,8 @@ final class FloodfillFailureIT {
                                 .at("/load/stored_record_count")
                                 .asInt())
                         .isPositive();
-                service.assertFirstLookupReturns(devnet.getRelay(5).dataDirectory(), second);
-                service.assertFirstLookupReturns(emptied.dataDirectory(), second);
+                service.assertLookupReturns(devnet.getRelay(5).dataDirectory(), second);
+                service.assertLookupReturns(emptied.dataDirectory(), second);
             }
         }
     }
@@ -89,7 +89,7 @@ final class FloodfillFailureIT {
                                             .stdout()
                                             .contains("catching up with the other replicas"));
                 }
-                assertThat(NetdbProcess.runCommandOnce("lookup", "--json", "--data-dir", reader, service.address())
+                assertThat(NetdbProcess.runCommand("lookup", "--json", "--data-dir", reader, service.address())
                                 .parseJson()
                                 .get("status")
                                 .asText())

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 /** A command that runs through the launcher script, as a user would start it. */
 record NetdbProcess(Process process, Path stdoutFile, Path stderrFile) implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration BUSY_TIMEOUT = Duration.ofSeconds(30);
     private static final long POLL_INTERVAL_MILLIS = 100;
 
     static NetdbProcess start(Object... arguments) throws IOException {
@@ -35,18 +34,7 @@ record NetdbProcess(Process process, Path stdoutFile, Path stderrFile) implement
         return new NetdbProcess(builder.start(), stdoutFile, stderrFile);
     }
 
-    /** Runs a command, and repeats it after the delay that a BUSY result states: a devnet can overload a small host. */
     static CommandResult runCommand(Object... arguments) throws Exception {
-        long startNanos = System.nanoTime();
-        CommandResult result = runCommandOnce(arguments);
-        while (result.isBusy() && System.nanoTime() - startNanos < BUSY_TIMEOUT.toNanos()) {
-            Thread.sleep(result.getRetryAfter().toMillis());
-            result = runCommandOnce(arguments);
-        }
-        return result;
-    }
-
-    static CommandResult runCommandOnce(Object... arguments) throws Exception {
         try (NetdbProcess command = start(arguments)) {
             return command.waitForExit();
         }

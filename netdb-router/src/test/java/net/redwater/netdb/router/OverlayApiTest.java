@@ -115,9 +115,6 @@ class OverlayApiTest {
             for (int count = 0; count < 5000; count++) {
                 client.lookup(key).cancel(false);
             }
-            // The loop is behind with its work until it has processed the calls, which is a reason of its own for Busy.
-            LoopbackNetwork.waitUntil(
-                    "the client is ready", () -> client.isReady().join());
 
             assertThat(client.lookup(key).join()).isInstanceOf(LookupResult.NotFound.class);
         }

@@ -59,17 +59,10 @@ class ReleaseUpgradeTest {
                     .join();
         }
 
-        /** Retries after BUSY, which a router replies on an overloaded host. */
         OperationResult runOperation(Consumer<Consumer<OperationResult>> operation) throws Exception {
-            for (int retryCount = 0; ; retryCount++) {
-                CompletableFuture<OperationResult> future = new CompletableFuture<>();
-                resources.getScheduler().execute(() -> operation.accept(future::complete));
-                OperationResult result = future.get(1, TimeUnit.MINUTES);
-                if (retryCount == 30 || !(result instanceof OperationResult.Busy busy)) {
-                    return result;
-                }
-                Thread.sleep(busy.retryAfterMillis());
-            }
+            CompletableFuture<OperationResult> future = new CompletableFuture<>();
+            resources.getScheduler().execute(() -> operation.accept(future::complete));
+            return future.get(1, TimeUnit.MINUTES);
         }
     }
 
