@@ -33,8 +33,6 @@ public record DevnetLayout(Path directory, int floodfillCount, int routerCount) 
     /** Each router is a JVM; larger networks are what scenarios are for. */
     private static final int MAX_ROUTER_COUNT = 500;
 
-    private static final int BANDWIDTH_KBYTES_PER_SECOND = 100_000;
-
     public DevnetLayout {
         requireInRange("--floodfills", floodfillCount, QuorumPolicy.MIN_REPLICA_COUNT);
         requireInRange(
@@ -97,7 +95,6 @@ public record DevnetLayout(Path directory, int floodfillCount, int routerCount) 
                 .apiListen(endpoint)
                 .reachability(Reachability.PUBLIC)
                 .floodfill(floodfill ? FloodfillMode.ON : FloodfillMode.OFF)
-                .bandwidthKbytesPerSecond(BANDWIDTH_KBYTES_PER_SECOND)
                 .build();
     }
 
