@@ -31,6 +31,7 @@ import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.config.ContactText;
 import net.redwater.netdb.router.config.EndpointText;
 import net.redwater.netdb.router.config.SettingTexts;
@@ -98,6 +99,7 @@ public final class NetdbCommand {
                 .registerConverter(Endpoint.class, toConverter(EndpointText::parse))
                 .registerConverter(FloodfillMode.class, toConverter(SettingTexts::parseFloodfillMode))
                 .registerConverter(Contact.class, toConverter(ContactText::parse))
+                .registerConverter(CallTimeout.class, toConverter(CallTimeout::parse))
                 .registerConverter(Duration.class, toConverter(text -> Duration.ofMillis(Durations.parseMillis(text))))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -13,11 +13,13 @@ import java.util.Locale;
 import java.util.Map;
 import net.redwater.netdb.cli.RunningDevnet.Member;
 import net.redwater.netdb.cli.api.ApiClient;
-import net.redwater.netdb.cli.api.ResultPrinter;
 import net.redwater.netdb.cli.api.ServiceRecordOptions;
+import net.redwater.netdb.cli.devnet.DevnetLayout;
+import net.redwater.netdb.cli.router.NetworkOptions;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -307,11 +309,11 @@ final class CommandsIT {
         JsonNode request = ServiceRecordOptions.createRequest(
                 service.keyFile(), new ServiceRecord(List.of(), Map.of("name", "caf\u00e9")));
         // The API, since a command line cannot carry this text in every locale.
-        JsonNode result = new ApiClient(router).publishRecord(request);
-        for (int retryCount = 0; retryCount < 30 && result.has("retry_after_seconds"); retryCount++) {
-            Thread.sleep(ResultPrinter.getRetryAfter(result).toMillis());
-            result = new ApiClient(router).publishRecord(request);
-        }
+        assertThat(new ApiClient(router)
+                        .publishRecord(request, CallTimeout.DEFAULT)
+                        .get("status")
+                        .asText())
+                .isEqualTo("SAVED");
 
         try (NetdbProcess lookup = NetdbProcess.startWithJavaOptions(
                 "-Dfile.encoding=US-ASCII -Dsun.stdout.encoding=US-ASCII -Duser.language=ar",
@@ -320,6 +322,49 @@ final class CommandsIT {
                 reader,
                 service.address())) {
             assertThat(lookup.waitForExit().assertExitCode(0).stdout()).contains("name=caf\u00e9");
+        }
+    }
+
+    @Test
+    void commandsTimeOutOnRouterWithoutNetwork(@TempDir Path dataDirectory) throws Exception {
+        Path stopped = directory.resolve("stopped");
+        new DevnetLayout(stopped, 3, 4).prepareFiles(new NetworkOptions());
+        Path alone = stopped.resolve("router-3");
+        TestService service = TestService.create(dataDirectory);
+        try (NetdbProcess router = NetdbProcess.start("router", "--data-dir", alone)) {
+            router.waitUntil(
+                    "the router has started",
+                    () -> Files.readString(router.stderrFile()).contains("HTTP API"));
+
+            assertThat(runCommand(
+                                    "lookup",
+                                    "--data-dir",
+                                    alone,
+                                    "--client",
+                                    "other",
+                                    "--timeout",
+                                    "0.05s",
+                                    service.address())
+                            .assertExitCode(3)
+                            .stdout())
+                    .startsWith("UNAVAILABLE: the lookup had no result within its timeout of 50ms");
+            assertThat(runCommand(
+                                    "publish",
+                                    "--data-dir",
+                                    alone,
+                                    "--timeout",
+                                    "50ms",
+                                    "--key",
+                                    service.keyFile(),
+                                    "--entry-point",
+                                    TestService.GATEWAY + ":1")
+                            .assertExitCode(3)
+                            .stdout())
+                    .contains("timeout of 50ms", "may still be saved");
+            runCommand("lookup", "--data-dir", alone, "--timeout", "1m", service.address())
+                    .assertBadInput("--timeout", "\"1m\", expected 1ms to 10s");
+            runCommand("lookup", "--data-dir", alone, "--timeout", "10s", "--watch", service.address())
+                    .assertBadInput("--timeout is 10s", "--watch");
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -67,6 +68,26 @@ final class CallDispatcher {
 
     CompletableFuture<PublishResult> submitPublish(Consumer<Consumer<PublishResult>> operation) {
         return submitOperation(operation, failure -> failure);
+    }
+
+    /** The timeout ends only the wait. A store that has been sent cannot be recalled, so the publish continues. */
+    CompletableFuture<PublishResult> submitPublish(Consumer<Consumer<PublishResult>> operation, CallTimeout timeout) {
+        return applyTimeout(submitPublish(operation), timeout, timeout::createPublishFailure);
+    }
+
+    /**
+     * Completes {@code call} with {@code timeoutResult} unless it ends within {@code timeout}. That cancels an operation of
+     * {@link #submitCancellable}. The timer is not the loop's, so it also fires while the loop has a backlog.
+     */
+    <T> CompletableFuture<T> applyTimeout(CompletableFuture<T> call, CallTimeout timeout, Supplier<T> timeoutResult) {
+        if (timeout.isShorterThanDefault()) {
+            CompletableFuture<Boolean> expiry = new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, timeout.getDuration().toNanos(), TimeUnit.NANOSECONDS);
+            var unusedCompletion = expiry.thenRun(() -> runCallback(() -> call.complete(timeoutResult.get())));
+            // Cancelling expiry removes its timer.
+            var unusedCancellation = call.whenComplete((result, error) -> expiry.cancel(false));
+        }
+        return call;
     }
 
     /** Evaluates {@code query} on the loop. The future fails with {@link IllegalStateException} if that cannot be done. */

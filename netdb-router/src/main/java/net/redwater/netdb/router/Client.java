@@ -61,8 +61,18 @@ public final class Client implements AutoCloseable {
      * be started before the client is ready. Cancelling the returned future, or timing it out, ends the lookup at once.
      */
     public CompletableFuture<LookupResult> lookup(LookupTarget target) {
+        return lookup(target, CallTimeout.DEFAULT);
+    }
+
+    /** Like {@link #lookup(LookupTarget)}, but after {@code timeout} the lookup is cancelled and is {@link Failure.Unavailable}. */
+    public CompletableFuture<LookupResult> lookup(LookupTarget target, CallTimeout timeout) {
         Objects.requireNonNull(target, "target");
-        return dispatcher.submitCancellable(callback -> startLookup(target, callback), failure -> failure);
+        Objects.requireNonNull(timeout, "timeout");
+        return dispatcher.applyTimeout(
+                dispatcher.<LookupResult>submitCancellable(
+                        callback -> startLookup(target, callback), failure -> failure),
+                timeout,
+                timeout::createLookupFailure);
     }
 
     /**

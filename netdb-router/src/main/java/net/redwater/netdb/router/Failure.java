@@ -12,7 +12,7 @@ public sealed interface Failure extends LookupResult, PublishResult, SampleResul
     record Busy(Duration retryAfter, String message) implements Failure {}
 
     /**
-     * Too few replicas were reached in time, or the router was closed.
+     * Too few replicas were reached in time, the call's {@link CallTimeout} has passed, or the router was closed.
      *
      * @param lastKnown the newest authentic, unexpired version that a lookup has seen; a newer one may have been saved
      */

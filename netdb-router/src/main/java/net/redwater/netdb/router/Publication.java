@@ -33,6 +33,12 @@ public final class Publication implements AutoCloseable {
         return firstResult;
     }
 
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the publish continues and may still be saved. */
+    public CompletableFuture<PublishResult> getFirstResult(CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
+        return dispatcher.applyTimeout(firstResult.copy(), timeout, timeout::createPublishFailure);
+    }
+
     /**
      * Publishes {@code record} now as a newer version, and republishes it from then on. A waiting standby only stores it. If it
      * has more readers than the previous record, it is rejected and that one stays in effect.
@@ -43,9 +49,15 @@ public final class Publication implements AutoCloseable {
 
     /** With {@link ReaderPolicy#WIDEN}, {@code record} may add authorized clients or admit everyone. */
     public CompletableFuture<PublishResult> update(ServiceRecord record, ReaderPolicy policy) {
+        return update(record, policy, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the publish continues and may still be saved. */
+    public CompletableFuture<PublishResult> update(ServiceRecord record, ReaderPolicy policy, CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
         Objects.requireNonNull(record, "record");
         Objects.requireNonNull(policy, "policy");
-        return dispatcher.submitPublish(callback -> publisher.keepAlive(record, role, policy, callback));
+        return dispatcher.submitPublish(callback -> publisher.keepAlive(record, role, policy, callback), timeout);
     }
 
     /**
@@ -53,7 +65,13 @@ public final class Publication implements AutoCloseable {
      * The handle stays open: it can withdraw again, or resume with {@link #update}.
      */
     public CompletableFuture<PublishResult> withdraw() {
-        return dispatcher.submitPublish(publisher::withdraw);
+        return withdraw(CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the withdrawal continues and may still be saved. */
+    public CompletableFuture<PublishResult> withdraw(CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
+        return dispatcher.submitPublish(publisher::withdraw, timeout);
     }
 
     /** Stops republishing and releases the tunnels. The last saved version can be found until it expires. */

@@ -212,15 +212,28 @@ public final class Router implements AutoCloseable {
     /** With {@link ReaderPolicy#WIDEN}, {@code record} may have readers that the service's current record excludes. */
     public CompletableFuture<PublishResult> publishOnce(
             ServiceIdentity service, ServiceRecord record, ReaderPolicy policy) {
+        return publishOnce(service, record, policy, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the publish continues and may still be saved. */
+    public CompletableFuture<PublishResult> publishOnce(
+            ServiceIdentity service, ServiceRecord record, ReaderPolicy policy, CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
         Objects.requireNonNull(policy, "policy");
         Objects.requireNonNull(record, "record");
         ServicePublisher publisher = createPublisher(service, PublicationObserver.NONE);
-        return dispatcher.submitPublish(callback -> publisher.publishOnce(record, policy, callback));
+        return dispatcher.submitPublish(callback -> publisher.publishOnce(record, policy, callback), timeout);
     }
 
     /** Withdraws the record that any host has published for {@code service}, unless this router republishes it. */
     public CompletableFuture<PublishResult> withdraw(ServiceIdentity service) {
-        return dispatcher.submitPublish(createPublisher(service, PublicationObserver.NONE)::withdrawOnce);
+        return withdraw(service, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the withdrawal continues and may still be saved. */
+    public CompletableFuture<PublishResult> withdraw(ServiceIdentity service, CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
+        return dispatcher.submitPublish(createPublisher(service, PublicationObserver.NONE)::withdrawOnce, timeout);
     }
 
     /** Returns the services that this router republishes across its restarts. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -67,20 +68,35 @@ public final class RouterOptions {
      * {@link #MAX_BYTES} changes nothing. After another failure the options are set, and the router keeps retrying.
      */
     public CompletableFuture<PublishResult> replace(Map<String, String> newOptions) {
+        return replace(newOptions, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the publish continues and may still be saved. */
+    public CompletableFuture<PublishResult> replace(Map<String, String> newOptions, CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
         Map<String, String> copy = Map.copyOf(newOptions);
-        return dispatcher.submitPublish(callback -> setOptions(copy, callback));
+        return dispatcher.submitPublish(callback -> setOptions(copy, callback), timeout);
     }
 
     /** Like {@link #replace}, but removes {@code removedNames}, sets {@code changedOptions} and keeps the others, as one step. */
     public CompletableFuture<PublishResult> update(Map<String, String> changedOptions, Set<String> removedNames) {
+        return update(changedOptions, removedNames, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the publish continues and may still be saved. */
+    public CompletableFuture<PublishResult> update(
+            Map<String, String> changedOptions, Set<String> removedNames, CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
         Map<String, String> changes = Map.copyOf(changedOptions);
         Set<String> removals = Set.copyOf(removedNames);
-        return dispatcher.submitPublish(callback -> {
-            Map<String, String> merged = new HashMap<>(options);
-            merged.keySet().removeAll(removals);
-            merged.putAll(changes);
-            setOptions(merged, callback);
-        });
+        return dispatcher.submitPublish(
+                callback -> {
+                    Map<String, String> merged = new HashMap<>(options);
+                    merged.keySet().removeAll(removals);
+                    merged.putAll(changes);
+                    setOptions(merged, callback);
+                },
+                timeout);
     }
 
     private void setOptions(Map<String, String> newOptions, Consumer<PublishResult> callback) {

@@ -67,12 +67,19 @@ public final class ServiceRegistry {
     /** With {@link ReaderPolicy#WIDEN}, {@code record} may add authorized clients or admit everyone. The policy is not stored. */
     public CompletableFuture<PublishResult> register(
             ServiceIdentity service, ServiceRecord record, HostRole role, ReaderPolicy policy) {
+        return register(service, record, role, policy, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the registration continues and may still be saved. */
+    public CompletableFuture<PublishResult> register(
+            ServiceIdentity service, ServiceRecord record, HostRole role, ReaderPolicy policy, CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
         Objects.requireNonNull(policy, "policy");
         RegistrationStore.Row row = new RegistrationStore.Row(
                 Objects.requireNonNull(service, "service"),
                 Objects.requireNonNull(record, "record"),
                 Objects.requireNonNull(role, "role"));
-        return dispatcher.submitPublish(callback -> putRegistration(row, policy, callback));
+        return dispatcher.submitPublish(callback -> putRegistration(row, policy, callback), timeout);
     }
 
     /**
@@ -100,8 +107,18 @@ public final class ServiceRegistry {
 
     /** Erases a service's key from disk and withdraws its record. The result is empty if {@code address} is not registered. */
     public CompletableFuture<Optional<PublishResult>> unregister(ServiceAddress address) {
+        return unregister(address, CallTimeout.DEFAULT);
+    }
+
+    /** After {@code timeout} the result is {@link Failure.Unavailable}, but the withdrawal continues and may still be saved. */
+    public CompletableFuture<Optional<PublishResult>> unregister(ServiceAddress address, CallTimeout timeout) {
         Objects.requireNonNull(address, "address");
-        return dispatcher.submitOperation(callback -> removeRegistration(address, callback), Optional::of);
+        Objects.requireNonNull(timeout, "timeout");
+        return dispatcher.applyTimeout(
+                dispatcher.<Optional<PublishResult>>submitOperation(
+                        callback -> removeRegistration(address, callback), Optional::of),
+                timeout,
+                () -> Optional.of(timeout.createPublishFailure()));
     }
 
     /** Returns the registered services. */

@@ -59,6 +59,20 @@ class CallDispatcherTest {
     }
 
     @Test
+    void timeoutCancelsOperation() {
+        CallTimeout timeout = CallTimeout.parse("1ms");
+        CompletableFuture<String> cancellation = new CompletableFuture<>();
+        CompletableFuture<Failure> call =
+                dispatcher.submitCancellable(callback -> () -> cancellation.complete("cancelled"), failure -> failure);
+
+        assertThat(dispatcher
+                        .applyTimeout(call, timeout, timeout::createLookupFailure)
+                        .join())
+                .isEqualTo(timeout.createLookupFailure());
+        assertThat(cancellation.join()).isEqualTo("cancelled");
+    }
+
+    @Test
     void cancelsOperationOnlyIfTheCallerEndsItsFuture() {
         List<String> cancelled = new ArrayList<>();
         Function<String, CompletableFuture<Failure>> submit =

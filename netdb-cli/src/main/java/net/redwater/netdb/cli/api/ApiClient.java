@@ -16,6 +16,7 @@ import net.redwater.netdb.cli.common.UnavailableException;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.config.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,11 @@ public final class ApiClient {
         return baseUrl;
     }
 
-    public JsonNode lookupRecord(LookupTarget target, @Nullable String clientName) {
-        return sendRequest("GET", "/v1/records/" + target.toSecretText() + formatClientQuery(clientName), null);
+    public JsonNode lookupRecord(LookupTarget target, @Nullable String clientName, CallTimeout timeout) {
+        return sendRequest(
+                "GET",
+                appendTimeout("/v1/records/" + target.toSecretText() + formatClientQuery(clientName), timeout),
+                null);
     }
 
     /** Reports each change of a record. Returns when the connection, once established, is lost. */
@@ -70,16 +74,16 @@ public final class ApiClient {
         return sendRequest("GET", "/v1/options", null);
     }
 
-    JsonNode updateOptions(JsonNode request) {
-        return sendRequest("PATCH", "/v1/options", request);
+    JsonNode updateOptions(JsonNode request, CallTimeout timeout) {
+        return sendRequest("PATCH", appendTimeout("/v1/options", timeout), request);
     }
 
     JsonNode sampleRouters(JsonNode request) {
         return sendRequest("POST", "/v1/samples", request);
     }
 
-    public JsonNode publishRecord(JsonNode request) {
-        return sendRequest("POST", "/v1/records", request);
+    public JsonNode publishRecord(JsonNode request, CallTimeout timeout) {
+        return sendRequest("POST", appendTimeout("/v1/records", timeout), request);
     }
 
     public JsonNode getReplicas(LookupTarget target) {
@@ -90,29 +94,33 @@ public final class ApiClient {
         return sendRequest("GET", "/v1/status", null);
     }
 
-    JsonNode registerService(JsonNode request) {
-        return sendRequest("POST", "/v1/services", request);
+    JsonNode registerService(JsonNode request, CallTimeout timeout) {
+        return sendRequest("POST", appendTimeout("/v1/services", timeout), request);
     }
 
     JsonNode listServices() {
         return sendRequest("GET", "/v1/services", null);
     }
 
-    JsonNode withdrawRecord(JsonNode request) {
-        return sendRequest("POST", "/v1/withdrawals", request);
+    JsonNode withdrawRecord(JsonNode request, CallTimeout timeout) {
+        return sendRequest("POST", appendTimeout("/v1/withdrawals", timeout), request);
     }
 
     JsonNode unregisterService(ServiceAddress address) {
         return sendRequest("DELETE", "/v1/services/" + address + "?withdraw=false", null);
     }
 
-    JsonNode withdrawService(ServiceAddress address) {
-        return sendRequest("DELETE", "/v1/services/" + address, null);
+    JsonNode withdrawService(ServiceAddress address, CallTimeout timeout) {
+        return sendRequest("DELETE", appendTimeout("/v1/services/" + address, timeout), null);
     }
 
     /** Republishes a record and reports each result. Returns when the connection, once established, is lost. */
     void streamPublication(JsonNode request, Consumer<JsonNode> resultConsumer) {
         streamResults("POST", "/v1/publications", request, resultConsumer);
+    }
+
+    private static String appendTimeout(String uri, CallTimeout timeout) {
+        return timeout.isShorterThanDefault() ? uri + (uri.contains("?") ? "&" : "?") + "timeout=" + timeout : uri;
     }
 
     private static String formatClientQuery(@Nullable String clientName) {

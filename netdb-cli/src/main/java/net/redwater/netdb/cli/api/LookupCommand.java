@@ -41,6 +41,9 @@ public final class LookupCommand implements Callable<Integer> {
     private @Nullable Path clientKeyFile;
 
     @Mixin
+    private TimeoutOption timeout;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -52,12 +55,13 @@ public final class LookupCommand implements Callable<Integer> {
             target = new AuthorizedAddress(address, ClientKeyFile.read(clientKeyFile));
         }
         if (watch) {
+            timeout.requireAbsent("--watch");
             Reconnector.streamForever(dataDirectory, api -> {
                 api.watchRecord(target, clientName, result -> ResultPrinter.reportResult(output, result));
                 output.printProgress("Lost the connection to the router. Reconnecting.");
             });
         }
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().lookupRecord(target, clientName));
+                output, dataDirectory.createApiClient().lookupRecord(target, clientName, timeout.getTimeout()));
     }
 }

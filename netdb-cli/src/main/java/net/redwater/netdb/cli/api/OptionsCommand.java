@@ -32,23 +32,25 @@ public final class OptionsCommand {
                             arity = "1..*",
                             description = "All options together have at most " + RouterOptions.MAX_BYTES + " bytes.")
                     List<String> texts,
+            @Mixin TimeoutOption timeout,
             @Mixin Output output)
             throws IOException {
         ObjectNode request = JsonNodeFactory.instance.objectNode();
         OptionTexts.parseOptions("option", texts).forEach(request.putObject("options")::put);
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().updateOptions(request));
+                output, dataDirectory.createApiClient().updateOptions(request, timeout.getTimeout()));
     }
 
     @Command(name = "remove", description = "Remove options, and publish the record.")
     int removeOptions(
             @Mixin DataDirectoryOption dataDirectory,
             @Parameters(paramLabel = "NAME", arity = "1..*", description = "The name of an option.") List<String> names,
+            @Mixin TimeoutOption timeout,
             @Mixin Output output)
             throws IOException {
         ObjectNode request = JsonNodeFactory.instance.objectNode();
         names.forEach(request.putObject("options")::putNull);
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().updateOptions(request));
+                output, dataDirectory.createApiClient().updateOptions(request, timeout.getTimeout()));
     }
 }

@@ -26,6 +26,9 @@ public final class PublishCommand implements Callable<Integer> {
     private boolean keepAlive;
 
     @Mixin
+    private TimeoutOption timeout;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -36,8 +39,9 @@ public final class PublishCommand implements Callable<Integer> {
         ObjectNode request = record.toRequest();
         if (!keepAlive) {
             return ResultPrinter.reportResult(
-                    output, dataDirectory.createApiClient().publishRecord(request));
+                    output, dataDirectory.createApiClient().publishRecord(request, timeout.getTimeout()));
         }
+        timeout.requireAbsent("--keep-alive");
         Reconnector.streamForever(dataDirectory, api -> {
             api.streamPublication(request, result -> {
                 if (List.of("SAVED", "STANDBY").contains(result.path("status").asText())) {

@@ -1,7 +1,6 @@
 package net.redwater.netdb.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -26,11 +25,6 @@ public final class ResultPrinter {
         };
     }
 
-    /** Returns the delay that a {@code BUSY} result requests before a retry, and zero for any other result. */
-    public static Duration getRetryAfter(JsonNode result) {
-        return Duration.ofSeconds(result.path("retry_after_seconds").asLong());
-    }
-
     public static String formatSummary(JsonNode result) {
         String status = result.path("status").asText();
         if (List.of("SAVED", "FOUND", "NOT_FOUND").contains(status)) {
@@ -38,7 +32,7 @@ public final class ResultPrinter {
         }
         if (status.equals("BUSY")) {
             return status + ": " + result.path("message").asText() + "; retry after "
-                    + getRetryAfter(result).toSeconds() + " s";
+                    + result.path("retry_after_seconds").asLong() + " s";
         }
         return result.has("message")
                 ? status + ": " + result.path("message").asText()

@@ -16,11 +16,14 @@ import picocli.CommandLine.Parameters;
 public final class ServiceCommand {
     @Command(name = "register", description = "Store a service's key and record in the router, or update them.")
     int registerService(
-            @Mixin DataDirectoryOption dataDirectory, @Mixin ServiceRecordOptions record, @Mixin Output output)
+            @Mixin DataDirectoryOption dataDirectory,
+            @Mixin ServiceRecordOptions record,
+            @Mixin TimeoutOption timeout,
+            @Mixin Output output)
             throws IOException {
         JsonNode request = record.toRequest();
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().registerService(request));
+                output, dataDirectory.createApiClient().registerService(request, timeout.getTimeout()));
     }
 
     @Command(name = "list", description = "List the registered services and their latest results.")
@@ -40,10 +43,11 @@ public final class ServiceCommand {
     int withdrawService(
             @Mixin DataDirectoryOption dataDirectory,
             @Parameters(paramLabel = "ADDRESS", description = "The service's address.") ServiceAddress address,
+            @Mixin TimeoutOption timeout,
             @Mixin Output output)
             throws IOException {
         int exitCode = ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().withdrawService(address));
+                output, dataDirectory.createApiClient().withdrawService(address, timeout.getTimeout()));
         if (exitCode == ExitCodes.UNAVAILABLE) {
             output.printProgress(
                     "The record may stay live until it expires. If the service is no longer registered, retry with: netdb withdraw --key FILE");

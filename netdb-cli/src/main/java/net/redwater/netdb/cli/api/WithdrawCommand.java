@@ -17,12 +17,15 @@ public final class WithdrawCommand implements Callable<Integer> {
     private ServiceKeyOption key;
 
     @Mixin
+    private TimeoutOption timeout;
+
+    @Mixin
     private Output output;
 
     @Override
     public Integer call() throws IOException {
         JsonNode request = ServiceKeyOption.createRequest(key.getKeyFile());
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().withdrawRecord(request));
+                output, dataDirectory.createApiClient().withdrawRecord(request, timeout.getTimeout()));
     }
 }

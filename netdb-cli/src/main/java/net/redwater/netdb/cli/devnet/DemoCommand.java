@@ -23,6 +23,7 @@ import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,9 +37,6 @@ import picocli.CommandLine.Mixin;
         })
 public final class DemoCommand implements Callable<Integer> {
     private static final int KILLED_FLOODFILL_COUNT = 2;
-
-    /** How long an operation is retried after BUSY, which the routers reply while they overload a small host. */
-    private static final long BUSY_TIMEOUT_MILLIS = 60_000;
 
     /** The routers run for seconds, which is too short for the optimizing compiler to repay its CPU time. */
     private static final List<String> ROUTER_JAVA_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
@@ -70,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
         return ExitCodes.SUCCESS;
     }
 
-    private void runSteps(List<RouterProcess> routers, Path keyFile) throws IOException, InterruptedException {
+    private void runSteps(List<RouterProcess> routers, Path keyFile) throws IOException {
         RouterProcess publisher = routers.get(routers.size() - 1);
         RouterProcess reader = routers.get(routers.size() - 2);
         RouterProcess gateway = routers.get(routers.size() - 3);
@@ -81,26 +79,23 @@ public final class DemoCommand implements Callable<Integer> {
                 new ServiceRecord(List.of(new EntryPoint(gateway.key(), 1, EntryPoint.RECORD_EXPIRY)), Map.of()));
 
         output.printText("Publishing a new service from " + publisher.getName() + "\n  address " + address);
-        JsonNode saved = runOperation("publish", () -> publisher.api().publishRecord(request));
+        JsonNode saved = runOperation("publish", () -> publisher.api().publishRecord(request, CallTimeout.DEFAULT));
 
         output.printText("Looking it up from " + reader.getName() + ", through a tunnel of 3 relays");
-        requireSameRecord(saved, runOperation("lookup", () -> reader.api().lookupRecord(address, null)));
+        requireSameRecord(
+                saved, runOperation("lookup", () -> reader.api().lookupRecord(address, null, CallTimeout.DEFAULT)));
 
         killClosestFloodfills(routers, reader.api().getReplicas(address).path("closest"));
 
         output.printText("Looking it up again");
         requireSameRecord(
-                saved, runOperation("lookup_after_kill", () -> reader.api().lookupRecord(address, null)));
+                saved,
+                runOperation("lookup_after_kill", () -> reader.api().lookupRecord(address, null, CallTimeout.DEFAULT)));
     }
 
-    private JsonNode runOperation(String name, Supplier<JsonNode> operation) throws InterruptedException {
+    private JsonNode runOperation(String name, Supplier<JsonNode> operation) {
         long startNanos = System.nanoTime();
         JsonNode result = operation.get();
-        while (!ResultPrinter.getRetryAfter(result).isZero() && getElapsedMillis(startNanos) < BUSY_TIMEOUT_MILLIS) {
-            output.printText("  " + ResultPrinter.formatSummary(result));
-            Thread.sleep(ResultPrinter.getRetryAfter(result).toMillis());
-            result = operation.get();
-        }
         long elapsedMillis = getElapsedMillis(startNanos);
         if (ResultPrinter.getExitCode(result) != ExitCodes.SUCCESS) {
             throw new UnavailableException(

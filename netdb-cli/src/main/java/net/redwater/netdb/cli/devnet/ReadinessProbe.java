@@ -8,6 +8,7 @@ import net.redwater.netdb.cli.api.ResultPrinter;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.UnavailableException;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.router.CallTimeout;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until a router that is starting is healthy and, unless {@code peerKey} is null, finds that router's record. */
@@ -37,7 +38,7 @@ public record ReadinessProbe(ApiClient api, @Nullable RecordKey peerKey) {
             if (peerKey == null) {
                 return Optional.empty();
             }
-            JsonNode result = api.lookupRecord(peerKey, null);
+            JsonNode result = api.lookupRecord(peerKey, null, CallTimeout.DEFAULT);
             return ResultPrinter.getExitCode(result) == ExitCodes.SUCCESS
                     ? Optional.empty()
                     : Optional.of("lookup of router " + peerKey + ": " + ResultPrinter.formatSummary(result));

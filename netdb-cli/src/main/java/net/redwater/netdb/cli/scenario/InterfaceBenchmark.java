@@ -20,6 +20,7 @@ import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.Client;
 import net.redwater.netdb.router.Failure;
 import net.redwater.netdb.router.LookupResult;
@@ -74,9 +75,9 @@ final class InterfaceBenchmark {
         return measureOperations(
                 "HTTP",
                 sampleCount,
-                service -> getVersion(
-                        api.publishRecord(ServiceRecordOptions.createRequest(service.keyFile(), service.record()))),
-                service -> getVersion(api.lookupRecord(service.identity().address(), null)));
+                service -> getVersion(api.publishRecord(
+                        ServiceRecordOptions.createRequest(service.keyFile(), service.record()), CallTimeout.DEFAULT)),
+                service -> getVersion(api.lookupRecord(service.identity().address(), null, CallTimeout.DEFAULT)));
     }
 
     List<TimingResult> measureCommand(int sampleCount) throws IOException {

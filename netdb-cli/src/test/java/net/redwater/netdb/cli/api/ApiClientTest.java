@@ -23,6 +23,7 @@ import net.redwater.netdb.cli.common.UnavailableException;
 import net.redwater.netdb.cli.router.NetworkOptions;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.EndpointText;
@@ -77,8 +78,8 @@ final class ApiClientTest {
     static Stream<Consumer<ApiClient>> listCalls() {
         return Stream.of(
                 ApiClient::getStatus,
-                client -> client.publishRecord(REQUEST),
-                client -> client.registerService(REQUEST),
+                client -> client.publishRecord(REQUEST, CallTimeout.DEFAULT),
+                client -> client.registerService(REQUEST, CallTimeout.DEFAULT),
                 client -> client.streamPublication(REQUEST, result -> {}));
     }
 
@@ -136,7 +137,7 @@ final class ApiClientTest {
             }
         });
 
-        assertOnlyProofIsRequested(client -> client.publishRecord(REQUEST), received);
+        assertOnlyProofIsRequested(client -> client.publishRecord(REQUEST, CallTimeout.DEFAULT), received);
     }
 
     @Test

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.CallTimeout;
 
 /**
  * The decoded input of a handler.
@@ -22,6 +23,10 @@ record ApiRequest(
     @Override
     public String toString() {
         return "ApiRequest";
+    }
+
+    CallTimeout parseTimeout() {
+        return findQueryParameter("timeout").map(CallTimeout::parse).orElse(CallTimeout.DEFAULT);
     }
 
     Optional<String> findQueryParameter(String name) {

@@ -12,8 +12,8 @@ import net.redwater.netdb.router.Router;
 record OverlayRoutes(Router router) {
     void addRoutes(RouteTable routes) {
         routes.addRoute(HttpMethod.GET, "/v1/options", request -> getOptions());
-        routes.addRoute(HttpMethod.PUT, "/v1/options", this::replaceOptions);
-        routes.addRoute(HttpMethod.PATCH, "/v1/options", this::updateOptions);
+        routes.addRoute(HttpMethod.PUT, "/v1/options", this::replaceOptions, "timeout");
+        routes.addRoute(HttpMethod.PATCH, "/v1/options", this::updateOptions, "timeout");
         routes.addRoute(HttpMethod.POST, "/v1/samples", this::sampleRouters);
     }
 
@@ -27,12 +27,12 @@ record OverlayRoutes(Router router) {
 
     private CompletableFuture<ApiResponse> replaceOptions(ApiRequest request) {
         return encodeChange(router.getOptions()
-                .replace(OverlayRequests.parseOptionsRequest(request.body()).values()));
+                .replace(OverlayRequests.parseOptionsRequest(request.body()).values(), request.parseTimeout()));
     }
 
     private CompletableFuture<ApiResponse> updateOptions(ApiRequest request) {
         OverlayRequests.Options changes = OverlayRequests.parseOptionsRequest(request.body());
-        return encodeChange(router.getOptions().update(changes.values(), changes.nullNames()));
+        return encodeChange(router.getOptions().update(changes.values(), changes.nullNames(), request.parseTimeout()));
     }
 
     private CompletableFuture<ApiResponse> encodeChange(CompletableFuture<PublishResult> change) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.Client;
 import net.redwater.netdb.router.Futures;
 import net.redwater.netdb.router.Router;
@@ -17,16 +18,18 @@ import net.redwater.netdb.router.Watch;
 /** Operations on one record: look it up, watch it, publish it once, list its replicas. */
 record RecordRoutes(Router router, NamedClients clients) {
     void addRoutes(RouteTable routes) {
-        routes.addRoute(HttpMethod.GET, "/v1/records/*", this::lookupRecord, "client");
+        routes.addRoute(HttpMethod.GET, "/v1/records/*", this::lookupRecord, "client", "timeout");
         routes.addRoute(HttpMethod.GET, "/v1/watches/*", this::watchRecord, "client");
-        routes.addRoute(HttpMethod.POST, "/v1/records", this::publishRecord);
+        routes.addRoute(HttpMethod.POST, "/v1/records", this::publishRecord, "timeout");
         routes.addRoute(HttpMethod.GET, "/v1/replicas/*", this::listReplicas);
     }
 
     private CompletableFuture<ApiResponse> lookupRecord(ApiRequest request) {
         LookupTarget target = LookupTarget.parse(request.pathParameter());
+        CallTimeout timeout = request.parseTimeout();
         return Futures.mapCancellably(
-                selectClient(request).lookup(target), result -> ResultJson.toResponse(ResultJson.encodeLookup(result)));
+                selectClient(request).lookup(target, timeout),
+                result -> ResultJson.toResponse(ResultJson.encodeLookup(result)));
     }
 
     private CompletableFuture<ApiResponse> watchRecord(ApiRequest request) {
@@ -54,7 +57,7 @@ record RecordRoutes(Router router, NamedClients clients) {
             throw new IllegalArgumentException(
                     "standby is true, but only /v1/services and /v1/publications keep watching the record");
         }
-        return router.publishOnce(publish.identity(), publish.record(), publish.policy())
+        return router.publishOnce(publish.identity(), publish.record(), publish.policy(), request.parseTimeout())
                 .thenApply(result -> publish.encodeResult(result, router.getNetwork()))
                 .thenApply(ResultJson::toResponse);
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.router.CallTimeout;
 import net.redwater.netdb.router.Publication;
 import net.redwater.netdb.router.PublicationObserver;
 import net.redwater.netdb.router.PublishResult;
@@ -18,17 +19,18 @@ import net.redwater.netdb.router.Router;
 /** Continuous publishing: of a registered service until it is withdrawn, of a publication until its client disconnects. */
 record ServiceRoutes(Router router) {
     void addRoutes(RouteTable routes) {
-        routes.addRoute(HttpMethod.POST, "/v1/services", this::registerService);
+        routes.addRoute(HttpMethod.POST, "/v1/services", this::registerService, "timeout");
         routes.addRoute(HttpMethod.GET, "/v1/services", request -> listServices());
-        routes.addRoute(HttpMethod.DELETE, "/v1/services/*", this::removeService, "withdraw");
-        routes.addRoute(HttpMethod.POST, "/v1/withdrawals", this::withdrawRecord);
+        routes.addRoute(HttpMethod.DELETE, "/v1/services/*", this::removeService, "withdraw", "timeout");
+        routes.addRoute(HttpMethod.POST, "/v1/withdrawals", this::withdrawRecord, "timeout");
         routes.addRoute(HttpMethod.POST, "/v1/publications", this::streamPublication);
     }
 
     private CompletableFuture<ApiResponse> registerService(ApiRequest request) {
         PublishRequest publish = PublishRequest.parse(request.body());
         return router.getServices()
-                .register(publish.identity(), publish.record(), publish.role(), publish.policy())
+                .register(
+                        publish.identity(), publish.record(), publish.role(), publish.policy(), request.parseTimeout())
                 .thenApply(result -> publish.encodeResult(result, router.getNetwork()))
                 .thenApply(ResultJson::toResponse);
     }
@@ -56,8 +58,13 @@ record ServiceRoutes(Router router) {
         ServiceAddress address = ServiceAddress.parse(request.pathParameter());
         String withdraw = request.findQueryParameter("withdraw").orElse("true");
         return switch (withdraw) {
-            case "true" -> withdrawService(address);
-            case "false" -> unregisterService(address);
+            case "true" -> withdrawService(address, request.parseTimeout());
+            case "false" -> {
+                if (request.findQueryParameter("timeout").isPresent()) {
+                    throw new IllegalArgumentException("timeout is set, but withdraw=false publishes nothing");
+                }
+                yield unregisterService(address);
+            }
             default -> throw new IllegalArgumentException("withdraw is \"" + withdraw + "\", expected true or false");
         };
     }
@@ -82,7 +89,7 @@ record ServiceRoutes(Router router) {
 
     private CompletableFuture<ApiResponse> withdrawRecord(ApiRequest request) {
         ServiceIdentity service = PublishRequest.parseKey(request.body());
-        return router.withdraw(service)
+        return router.withdraw(service, request.parseTimeout())
                 .thenApply(result -> ResultJson.toResponse(ResultJson.encodePublish(result, service.address(), null)));
     }
 
@@ -90,9 +97,9 @@ record ServiceRoutes(Router router) {
         return ResultJson.encodeError("NOT_FOUND", "the service is not registered with this router");
     }
 
-    private CompletableFuture<ApiResponse> withdrawService(ServiceAddress address) {
+    private CompletableFuture<ApiResponse> withdrawService(ServiceAddress address, CallTimeout timeout) {
         return router.getServices()
-                .unregister(address)
+                .unregister(address, timeout)
                 .thenApply(withdrawal -> ResultJson.toResponse(withdrawal
                         .map(result -> ResultJson.encodePublish(result, address, null))
                         .orElseGet(ServiceRoutes::encodeUnknownService)));

@@ -20,6 +20,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Target"
         - $ref: "#/components/parameters/Client"
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Success" }
         "400": { $ref: "#/components/responses/BadInput" }
@@ -32,6 +33,8 @@ paths:
     post:
       operationId: publishRecord
       summary: Publish one version of a service's record. The router does not store the key.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
       requestBody: { $ref: "#/components/requestBodies/Publish" }
       responses:
         "200": { $ref: "#/components/responses/Success" }
@@ -45,6 +48,8 @@ paths:
     post:
       operationId: withdrawRecord
       summary: Withdraw the record that any host has published for a service. The router does not store the key.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
         content:
@@ -85,6 +90,8 @@ paths:
       description: >-
         The router stores the key and republishes the record, also after restarts. The response is the result of
         the first publish. If the network is busy or unavailable, the service stays registered and the router retries.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
       requestBody: { $ref: "#/components/requestBodies/Publish" }
       responses:
         "200": { $ref: "#/components/responses/Success" }
@@ -117,8 +124,9 @@ paths:
         - { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
         - name: withdraw
           in: query
-          description: If false, the record stays until it expires or another host replaces it, and the status is UNREGISTERED.
+          description: If false, the record stays until it expires or another host replaces it, the status is UNREGISTERED, and timeout is not allowed.
           schema: { type: boolean, default: true }
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Success" }
         "400": { $ref: "#/components/responses/BadInput" }
@@ -187,6 +195,8 @@ paths:
     put:
       operationId: replaceOptions
       summary: Replace the options, store them and publish the record. After BUSY or UNAVAILABLE the router retries.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
       requestBody: { $ref: "#/components/requestBodies/RouterOptions" }
       responses:
         "200": { $ref: "#/components/responses/Success" }
@@ -199,6 +209,8 @@ paths:
     patch:
       operationId: updateOptions
       summary: Like replaceOptions, but options that the request does not name are kept.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
       requestBody: { $ref: "#/components/requestBodies/RouterOptions" }
       responses:
         "200": { $ref: "#/components/responses/Success" }
@@ -336,6 +348,13 @@ components:
         A service address, a router key, or ADDRESS.CLIENT_KEY for a service that admits only authorized clients.
         Letter case and surrounding spaces are ignored.
       schema: { type: string }
+    Timeout:
+      name: timeout
+      in: query
+      description: >-
+        How long to wait for the result: a number with a unit, from 1ms to 10s. After it the status is UNAVAILABLE.
+        A lookup is then cancelled. A publish continues, and may still be saved.
+      schema: { type: string, default: 10s, examples: [500ms, 1.5s] }
 
   requestBodies:
     RouterOptions:
@@ -377,12 +396,16 @@ components:
       description: The request body exceeds 32 KiB.
       content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Busy:
-      description: BUSY. The router or the floodfills are overloaded.
+      description: >-
+        BUSY. The call has waited until its deadline because the router, its relays or the floodfills are overloaded,
+        or it exceeds a limit on calls or services.
       headers:
         Retry-After: { description: Seconds to wait., required: true, schema: { type: integer } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Unavailable:
-      description: UNAVAILABLE. There is no tunnel, or too few floodfills answered. The record may exist.
+      description: >-
+        UNAVAILABLE. There is no tunnel, too few floodfills answered, or the timeout has passed. The record may exist,
+        and a publish may still be saved.
       content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Clients:
       description: The identities that are open.

@@ -78,6 +78,49 @@ final class HttpApiServerTest {
     }
 
     @Test
+    void callsTimeOutWithoutFloodfills(@TempDir Path stoppedDirectory) throws Exception {
+        try (LoopbackNetwork stopped = new LoopbackNetwork(stoppedDirectory)) {
+            stopped.getFounders().forEach(Router::close);
+            Router alone = stopped.startRouter("alone");
+            try (HttpApiServer aloneServer = HttpApiServer.start(alone)) {
+                ValidatingApiClient client =
+                        new ValidatingApiClient(aloneServer, alone.getApiToken()).withTimeout("20ms");
+                JsonNode options = parseJson("{'options': {'a': '1'}}");
+
+                assertThat(client.callOperation("lookupRecord", address, 503)
+                                .get("message")
+                                .asText())
+                        .contains("timeout of 20ms and was cancelled");
+                assertThat(List.of(
+                                client.callOperation("publishRecord", createBody(1), 503),
+                                client.callOperation(
+                                        "withdrawRecord",
+                                        JsonNodeFactory.instance.objectNode().put("key", keyText),
+                                        503),
+                                client.callOperation("registerService", createBody(2), 503),
+                                client.callOperation("withdrawService", address, 503),
+                                client.callOperation("replaceOptions", options, 503),
+                                client.callOperation("updateOptions", options, 503)))
+                        .allSatisfy(result ->
+                                assertThat(result.get("message").asText()).contains("may still be saved"));
+            }
+        }
+    }
+
+    @Test
+    void badTimeoutIsRefusedBeforeAnythingIsPublished() throws Exception {
+        assertThat(api.withTimeout("11s")
+                        .callOperation("publishRecord", createBody(1), 400)
+                        .get("message")
+                        .asText())
+                .startsWith("timeout is \"11s\", expected 1ms to 10s");
+        api.withTimeout("5").callOperation("lookupRecord", address, 400);
+        api.callOperation("withdrawService", address + "?withdraw=false&timeout=1s", 400);
+
+        api.withTimeout("10s").callOperation("lookupRecord", address, 404);
+    }
+
+    @Test
     void lookupReturnsRouterRecord() throws Exception {
         Router founder = network.getFounders().get(0);
         try (Client client = router.createClient("probe")) {

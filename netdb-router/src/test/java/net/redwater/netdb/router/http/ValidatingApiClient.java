@@ -22,10 +22,21 @@ final class ValidatingApiClient {
     private final ApiDescription description = new ApiDescription();
     private final URI baseUri;
     private final String token;
+    private final String query;
 
     ValidatingApiClient(HttpApiServer server, String token) throws IOException {
-        this.baseUri = URI.create("http://" + server.getEndpoint());
+        this(URI.create("http://" + server.getEndpoint()), token, "");
+    }
+
+    private ValidatingApiClient(URI baseUri, String token, String query) throws IOException {
+        this.baseUri = baseUri;
         this.token = token;
+        this.query = query;
+    }
+
+    /** Returns a client that adds the query parameter {@code timeout} to each request. */
+    ValidatingApiClient withTimeout(String timeout) throws IOException {
+        return new ValidatingApiClient(baseUri, token, "?timeout=" + timeout);
     }
 
     JsonNode callOperation(String operationId, int expectedStatus) throws Exception {
@@ -48,7 +59,7 @@ final class ValidatingApiClient {
             throws Exception {
         ApiDescription.Operation operation = description.getOperation(operationId);
         HttpRequest.Builder request = HttpRequest.newBuilder(
-                        baseUri.resolve(operation.pathTemplate().replaceFirst("\\{.*}", pathParameter)))
+                        baseUri.resolve(operation.pathTemplate().replaceFirst("\\{.*}", pathParameter) + query))
                 .method(
                         operation.method(),
                         body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
