@@ -70,9 +70,9 @@ final class CallDispatcher {
         return submitOperation(operation, failure -> failure);
     }
 
-    /** The timeout ends only the wait. A store that has been sent cannot be recalled, so the publish continues. */
+    /** The timeout ends only the wait. A store that has been sent cannot be recalled, so the publish continues, and counts toward the limit on calls. */
     CompletableFuture<PublishResult> submitPublish(Consumer<Consumer<PublishResult>> operation, CallTimeout timeout) {
-        return applyTimeout(submitPublish(operation), timeout, timeout::createPublishFailure);
+        return applyTimeout(submitPublish(operation).copy(), timeout, timeout::createPublishFailure);
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
@@ -41,7 +42,7 @@ public final class Client implements AutoCloseable {
         this.metrics = metrics;
         this.clientFactory = clientFactory;
         this.closeListener = closeListener;
-        watches = watchTableFactory.apply(target -> startLookup(target, result -> {}));
+        watches = watchTableFactory.apply(target -> startLookup(target, metrics.startLookup(), result -> {}));
     }
 
     /** Creates a client and has it build its tunnels ahead of the first lookup. */
@@ -68,11 +69,17 @@ public final class Client implements AutoCloseable {
     public CompletableFuture<LookupResult> lookup(LookupTarget target, CallTimeout timeout) {
         Objects.requireNonNull(target, "target");
         Objects.requireNonNull(timeout, "timeout");
+        Consumer<OperationResult> recorder = metrics.startLookup();
         return dispatcher.applyTimeout(
                 dispatcher.<LookupResult>submitCancellable(
-                        callback -> startLookup(target, callback), failure -> failure),
+                        callback -> startLookup(target, recorder, callback), failure -> failure),
                 timeout,
-                timeout::createLookupFailure);
+                () -> {
+                    // The core reports no result for a cancelled lookup.
+                    Failure failure = timeout.createLookupFailure();
+                    recorder.accept(new OperationResult.Unavailable(failure.message()));
+                    return failure;
+                });
     }
 
     /**
@@ -133,8 +140,9 @@ public final class Client implements AutoCloseable {
         dispatcher.runOnLoop(() -> watches.removeWatch(target, watch));
     }
 
-    private Cancellable startLookup(LookupTarget target, Consumer<LookupResult> callback) {
-        return getOrCreateClient().lookup(target, metrics.startLookup().andThen(coreResult -> {
+    private Cancellable startLookup(
+            LookupTarget target, Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
+        return getOrCreateClient().lookup(target, recorder.andThen(coreResult -> {
             LookupResult result = ResultMapper.toLookupResult(coreResult);
             watches.handleResult(target, result);
             callback.accept(result);

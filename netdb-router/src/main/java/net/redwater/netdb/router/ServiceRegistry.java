@@ -115,8 +115,10 @@ public final class ServiceRegistry {
         Objects.requireNonNull(address, "address");
         Objects.requireNonNull(timeout, "timeout");
         return dispatcher.applyTimeout(
-                dispatcher.<Optional<PublishResult>>submitOperation(
-                        callback -> removeRegistration(address, callback), Optional::of),
+                dispatcher
+                        .<Optional<PublishResult>>submitOperation(
+                                callback -> removeRegistration(address, callback), Optional::of)
+                        .copy(),
                 timeout,
                 () -> Optional.of(timeout.createPublishFailure()));
     }

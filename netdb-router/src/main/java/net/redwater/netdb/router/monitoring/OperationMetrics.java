@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.OperationResult.Status;
@@ -41,12 +42,15 @@ public final class OperationMetrics {
         }
     }
 
-    /** Starts timing a lookup, and returns the callback for its result. */
+    /** Starts timing a lookup, and returns the callback for its result. Only the first result counts. */
     public Consumer<OperationResult> startLookup() {
         long startNanos = System.nanoTime();
+        AtomicBoolean recorded = new AtomicBoolean();
         return result -> {
-            lookupDuration.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
-            lookups.labelValues(formatLabel(result.getStatus())).inc();
+            if (recorded.compareAndSet(false, true)) {
+                lookupDuration.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+                lookups.labelValues(formatLabel(result.getStatus())).inc();
+            }
         };
     }
 

@@ -91,6 +91,8 @@ final class HttpApiServerTest {
                                 .get("message")
                                 .asText())
                         .contains("timeout of 20ms and was cancelled");
+                assertThat(client.fetchPage("/metrics").body())
+                        .contains("netdb_lookups_total{status=\"unavailable\"} 1.0");
                 assertThat(List.of(
                                 client.callOperation("publishRecord", createBody(1), 503),
                                 client.callOperation(
