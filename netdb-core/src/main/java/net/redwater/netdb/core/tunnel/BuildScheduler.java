@@ -171,8 +171,12 @@ final class BuildScheduler {
         workingPaths.forEach(path -> unprovenRelays.removeAll(path.relays()));
         int targetCount = Math.max(fallback.getPathCount(afterLateBuilds), workingPaths.size() + 1);
         for (int count = paths.size(); count < targetCount; count++) {
-            TunnelPath path = fallback.selectPath(paths, unprovenRelays);
-            if (path == null || !acquireBuild(count < FloodfillFallback.PATH_COUNT, true)) {
+            TunnelPath path = fallback.selectPath(workingPaths, paths, unprovenRelays);
+            if (path == null
+                    || !acquireBuild(
+                            count < FloodfillFallback.PATH_COUNT
+                                    || context.selector().shareFloodfillFirstHop(paths),
+                            true)) {
                 return;
             }
             lastFallbackMillis = context.getNowMillis();

@@ -43,15 +43,15 @@ final class FloodfillFallback {
     private static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
     /** A first hop is never a target (R11), so reaching every replica takes two. */
-    private static final int FLOODFILL_HOP_COUNT = 2;
+    private static final int TEMPORARY_HOP_COUNT = 2;
 
     private final Clock clock;
     private final RelaySelector selector;
     private final FirstHopSet firstHops;
     private final FloodfillSurvey survey;
 
-    /** Kept for later outages, so that few floodfills ever become first hops. They never become sticky. */
-    private final List<FirstHop> floodfillHops = new ArrayList<>();
+    /** Kept for later outages, so that few routers ever become first hops. They never become sticky. */
+    private final List<FirstHop> temporaryHops = new ArrayList<>();
 
     private final long creationMillis;
     private long firstRequestMillis;
@@ -79,7 +79,7 @@ final class FloodfillFallback {
 
     /** Returns a path that avoids {@code unprovenRelays} and the ends of {@code paths} if it can, or null if there is none yet. */
     @Nullable
-    TunnelPath selectPath(List<TunnelPath> paths, List<Contact> unprovenRelays) {
+    TunnelPath selectPath(List<TunnelPath> workingPaths, List<TunnelPath> paths, List<Contact> unprovenRelays) {
         long nowMillis = clock.getMonotonicMillis();
         if (nowMillis - lastRequestMillis > IDLE_TIMEOUT_MILLIS) {
             firstRequestMillis = nowMillis;
@@ -97,7 +97,7 @@ final class FloodfillFallback {
         List<Contact> usedHops = paths.stream().map(TunnelPath::getFirstRelay).toList();
         List<Contact> usedLastRelays =
                 paths.stream().map(TunnelPath::getLastRelay).toList();
-        FirstHop hop = selectHops(responders).stream()
+        FirstHop hop = selectHops(responders, workingPaths).stream()
                 .min(Comparator.comparingInt(other -> Collections.frequency(usedHops, other.getContact())))
                 .orElse(null);
         if (hop == null) {
@@ -105,8 +105,7 @@ final class FloodfillFallback {
         }
         // Sampled relays fill the positions for which too few floodfills are left, beginning with the last.
         int otherCount = responders.size() - Collections.frequency(responders, hop.getContact());
-        List<Contact> lastRelays =
-                otherCount < LATER_RELAY_COUNT ? selector.getPlainRelays(firstHops.getContacts()) : candidates;
+        List<Contact> lastRelays = otherCount < LATER_RELAY_COUNT ? selectSampledRelays(workingPaths) : candidates;
         return selector.selectFallbackPath(
                 hop, otherCount == 0 ? lastRelays : responders, lastRelays, unprovenRelays, usedLastRelays);
     }
@@ -126,7 +125,16 @@ final class FloodfillFallback {
         return path.relays().stream().anyMatch(survey::isSilent);
     }
 
-    private List<FirstHop> selectHops(List<Contact> responders) {
+    /** A pool that has enough last relays lacks only another first hop, so it does not try unknown ones. */
+    private List<Contact> selectSampledRelays(List<TunnelPath> workingPaths) {
+        List<Contact> lastRelays =
+                workingPaths.stream().map(TunnelPath::getLastRelay).distinct().toList();
+        return lastRelays.size() >= MIN_LAST_RELAY_COUNT
+                ? lastRelays
+                : selector.getPlainRelays(firstHops.getContacts());
+    }
+
+    private List<FirstHop> selectHops(List<Contact> responders, List<TunnelPath> workingPaths) {
         // Without a sample, no ordinary build has tested the sticky hops.
         List<FirstHop> plainHops = (selector.hasEnoughRelays()
                         ? firstHops.getReachableHops()
@@ -142,19 +150,25 @@ final class FloodfillFallback {
         if (!plainHops.isEmpty() && lastRequestMillis - firstRequestMillis < DOWN_HOP_TRIAL_MILLIS) {
             return plainHops;
         }
-        floodfillHops.removeIf(hop -> hasFailed(hop) || !responders.contains(hop.getContact()));
-        List<Contact> candidates = new ArrayList<>(responders);
-        while (floodfillHops.size() < FLOODFILL_HOP_COUNT) {
-            floodfillHops.forEach(hop -> candidates.remove(hop.getContact()));
-            Contact contact = selector.drawRelay(candidates);
+        temporaryHops.removeIf(hop -> hasFailed(hop)
+                || !(responders.contains(hop.getContact())
+                        || (selector.isPlainRelay(hop.getContact()) && responders.size() < TEMPORARY_HOP_COUNT)));
+        // Where floodfills are too few, a middle relay that has been reached through one becomes the other first hop.
+        List<Contact> middleRelays =
+                workingPaths.stream().map(path -> path.relays().get(1)).toList();
+        while (temporaryHops.size() < TEMPORARY_HOP_COUNT) {
+            Contact contact = selector.selectTemporaryHop(
+                    responders,
+                    middleRelays,
+                    temporaryHops.stream().map(FirstHop::getContact).toList());
             if (contact == null) {
                 break;
             }
             FirstHop hop = new FirstHop(contact, selector.getSampleSize());
             hop.recordAttempt(lastRequestMillis);
-            floodfillHops.add(hop);
+            temporaryHops.add(hop);
         }
-        return floodfillHops;
+        return temporaryHops;
     }
 
     /** An earlier acknowledgment of {@code hop} may predate the outage. */

@@ -224,7 +224,11 @@ final class ManagedPool implements TunnelPool {
     }
 
     private void maintainTunnels() {
-        ranking.findSurplusTunnels(kind.getTunnelCount()).forEach(this::retireTunnel);
+        // One at a time, because a tunnel's use depends on those that remain.
+        OriginTunnel surplus;
+        while ((surplus = ranking.findSurplusTunnel(kind.getTunnelCount())) != null) {
+            retireTunnel(surplus);
+        }
         long nowMillis = context.getNowMillis();
         boolean expanded = nowMillis >= expansionMillis;
         long deadlineMillis = expanded ? DeadlineTimer.NEVER : expansionMillis;

@@ -98,6 +98,13 @@ final class RelaySelector {
         return middle == null ? null : new TunnelPath(firstHop, List.of(first, middle, last), getSampleSize(), true);
     }
 
+    /** Returns one of {@code floodfills}, or else of {@code otherRelays}, that is none of {@code currentHops}, or null. */
+    @Nullable
+    Contact selectTemporaryHop(List<Contact> floodfills, List<Contact> otherRelays, List<Contact> currentHops) {
+        List<Contact> candidates = currentHops.containsAll(floodfills) ? otherRelays : floodfills;
+        return drawRelay(filterRelays(candidates, relay -> !currentHops.contains(relay)));
+    }
+
     /** Returns whether several {@code paths} all start at one floodfill, which none of them may then query (R11). */
     boolean shareFloodfillFirstHop(List<TunnelPath> paths) {
         return paths.size() > 1
@@ -129,8 +136,7 @@ final class RelaySelector {
         return true;
     }
 
-    @Nullable
-    Contact drawRelay(List<Contact> candidates) {
+    private @Nullable Contact drawRelay(List<Contact> candidates) {
         return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
     }
 

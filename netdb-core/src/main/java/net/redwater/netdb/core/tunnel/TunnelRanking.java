@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ready tunnels of one pool: the order in which to use them, and which of them need a replacement.
@@ -125,12 +126,15 @@ final class TunnelRanking {
         return suspectRelays;
     }
 
-    /** Returns the least useful tunnels beyond {@code maxCount}. New ones count once their probe has a result. */
-    List<OriginTunnel> findSurplusTunnels(int maxCount) {
-        return tunnels.size() <= maxCount
-                ? List.of()
-                : tunnels.stream()
-                        .filter(tunnel -> tunnel.getHealth() != TunnelHealth.NEW)
+    /** Returns the least useful tunnel if there are over {@code maxCount}, or null. New ones count once their probe has a result. */
+    @Nullable
+    OriginTunnel findSurplusTunnel(int maxCount) {
+        List<OriginTunnel> tested = tunnels.stream()
+                .filter(tunnel -> tunnel.getHealth() != TunnelHealth.NEW)
+                .toList();
+        return tested.size() <= maxCount
+                ? null
+                : tested.stream()
                         .sorted(Comparator.comparing(TunnelRanking::isUseless)
                                 .thenComparing(this::isOutdated)
                                 .thenComparing(tunnel -> !tunnel.getHealth().isWorking())
@@ -139,8 +143,8 @@ final class TunnelRanking {
                                         tunnel -> tunnel.getPath().firstHop().isDown())
                                 .thenComparing(tunnel -> tunnel.getPath().fallback())
                                 .thenComparing(OriginTunnel::getCreationMillis))
-                        .skip(maxCount)
-                        .toList();
+                        .toList()
+                        .get(tested.size() - 1);
     }
 
     private static boolean isUseless(OriginTunnel tunnel) {

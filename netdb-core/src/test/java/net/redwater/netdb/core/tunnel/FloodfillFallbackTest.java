@@ -143,6 +143,29 @@ class FloodfillFallbackTest {
     }
 
     @Test
+    void middleRelayBecomesTheSecondFirstHopIfOneFloodfillAndNoStandbyIsReachable() {
+        fixture.setFloodfills(floodfills.subList(0, 3));
+        floodfills.stream().skip(1).forEach(floodfill -> floodfill.host.crashProcess());
+        plainRelays.forEach(relay -> relay.host.crashProcess());
+        fixture.isolated = true;
+        fixture.measureRecoveryMillis(pool);
+        Set<Endpoint> triedHops = fixture.getOriginDatagrams(DatagramType.BUILD_REQUEST).stream()
+                .map(Datagram::destination)
+                .filter(endpoint -> !fixture.table.hasEndpoint(endpoint))
+                .collect(Collectors.toSet());
+        assertThat(triedHops).hasSize(FirstHopSet.MAX_HOP_COUNT);
+
+        plainRelays.stream()
+                .filter(relay -> !triedHops.contains(relay.contact.endpoint()))
+                .forEach(Router::start);
+        fixture.scheduler.advanceTime(4_000);
+
+        assertThat(TunnelTestNetwork.getFirstHopKeys(pool))
+                .hasSize(2)
+                .contains(floodfills.get(0).identity.key());
+    }
+
+    @Test
     void fallbackAvoidsTheOneSilentFloodfillOfFour() {
         fixture.setFloodfills(floodfills.subList(0, 4));
         fixture.scheduler.advanceTime(15_000);
