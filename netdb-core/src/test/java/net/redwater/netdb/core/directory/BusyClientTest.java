@@ -10,6 +10,7 @@ import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.RequestType;
@@ -50,11 +51,34 @@ class BusyClientTest {
         assertThat(results).isEmpty();
         fixture.advanceTime(1500);
 
-        assertThat(results).hasSize(100).hasOnlyElementsOfType(OperationResult.Busy.class);
+        assertThat(results).hasSize(100).containsOnly(new OperationResult.Busy(500), new OperationResult.Busy(1000));
         assertThat(queries.size() / 8).as("attempts").isBetween(10, 60);
         queries.clear();
         fixture.lookup();
         assertThat(queries.size() / 8).as("attempts of another identity").isGreaterThan(10);
+    }
+
+    /** Lookups of different keys share no attempts, so only the congestion window bounds them. */
+    @Test
+    void refusedLookupsOfDifferentKeysMakeBoundedAttempts() {
+        List<IncomingRequest> queries = new ArrayList<>();
+        fixture.floodfills
+                .values()
+                .forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
+                    queries.add(request);
+                    request.refuse(new DirectoryReply.Busy(500).encode());
+                }));
+        DirectoryClient client = fixture.clientRouter.factory.createClient("heavy", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+
+        for (int index = 0; index < 100; index++) {
+            client.lookup(new TestRecords("service " + index).service.address(), results::add);
+            fixture.advanceTime(10);
+        }
+        fixture.advanceTime(9500);
+
+        assertThat(results).hasSize(100).hasOnlyElementsOfType(OperationResult.Busy.class);
+        assertThat(queries.size() / 8).as("attempts").isLessThanOrEqualTo(121);
     }
 
     @Test

@@ -181,6 +181,33 @@ class ClientTest {
     }
 
     @Test
+    void laterLookupReturnsTheVersionThatAnOverlappingOneHasAccepted() {
+        SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
+        SignedRecord newer = ((OperationResult.Saved) fixture.publish(2)).record();
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+        List<IncomingRequest> delayedRequests = new ArrayList<>();
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(15);
+        closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(100);
+        assertThat(results).hasSize(1);
+
+        serveEverywhere(older);
+        delayedRequests.forEach(closest.get(0).handlerOverrides.get(RequestType.LOOKUP)::handleRequest);
+        closest.forEach(router -> router.handlerOverrides.clear());
+        fixture.advanceTime(10_000);
+
+        assertThat(results)
+                .hasSize(2)
+                .allSatisfy(result -> assertThat(result)
+                        .isInstanceOfSatisfying(
+                                OperationResult.Found.class,
+                                found -> assertThat(found.record().getStamp()).isEqualTo(newer.getStamp())));
+    }
+
+    @Test
     void minorityWithAnOlderVersionYieldsItOnlyAsPossiblyOutdated() {
         SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
         fixture.publish(2);

@@ -246,11 +246,15 @@ class FloodfillTest {
     private void assertAnswer(DirectoryFixture.Router replica, VersionStamp expectedStamp) {
         int expectedGroupMask =
                 fixture.table.getReplicas(fixture.routingKey).getGroupMask(replica.contact.getPosition());
-        assertThat(fixture.query(replica))
-                .usingRecursiveComparison()
-                .ignoringFields("timeMillis")
-                .withStrictTypeChecking()
-                .isEqualTo(new DirectoryReply.Answer(expectedStamp, expectedGroupMask, Referral.NONE, 0));
+        assertThat(fixture.query(replica)).isInstanceOfSatisfying(DirectoryReply.Answer.class, answer -> {
+            assertThat(answer)
+                    .isEqualTo(new DirectoryReply.Answer(
+                            expectedStamp, expectedGroupMask, Referral.NONE, answer.timeMillis()));
+            long replicaMillis = replica.host.getEnvironment().clock().getWallTimeMillis();
+            assertThat(answer.isTimeWithin(replicaMillis - 100, replicaMillis, 0))
+                    .as("time of the answer")
+                    .isTrue();
+        });
     }
 
     private static void putDurableRecord(

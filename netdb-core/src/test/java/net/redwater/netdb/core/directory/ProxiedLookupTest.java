@@ -8,11 +8,13 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.attestation.Attestation;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyQuery;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -354,15 +356,25 @@ class ProxiedLookupTest extends ProxyTestBase {
 
     @Test
     void replicasThatRefuseABatchAreNotAskedAgain() {
-        List<IncomingRequest> queries = new ArrayList<>();
-        overrideHandlers(replicas, RequestType.ATTEST, request -> {
-            queries.add(request);
-            request.shedHotKeyQuery();
-        });
+        List<DirectoryFixture.Router> askedReplicas = new ArrayList<>();
+        for (DirectoryFixture.Router replica : replicas) {
+            replica.handlerOverrides.put(RequestType.ATTEST, request -> {
+                askedReplicas.add(replica);
+                request.shedHotKeyQuery();
+            });
+        }
 
         fixture.<Response>awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+        fixture.advanceTime(Request.MAX_TIMEOUT_MILLIS);
 
-        assertThat(queries).hasSizeBetween(8, replicas.size());
+        assertThat(askedReplicas).doesNotHaveDuplicates();
+        assertThat(Stream.of(
+                        fixture.table.getReplicas(fixture.routingKey).closest(),
+                        fixture.table.getReplicas(fixture.routingKey).senior()))
+                .as("the batch ends only when neither group can give a read")
+                .allSatisfy(
+                        group -> assertThat(askedReplicas.stream().filter(replica -> group.contains(replica.contact)))
+                                .hasSizeGreaterThanOrEqualTo(4));
     }
 
     @Test
@@ -377,7 +389,7 @@ class ProxiedLookupTest extends ProxyTestBase {
         fixture.<Response>awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
 
         assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
-                .isLessThan(1100L);
+                .isBetween(1000L, 1100L);
     }
 
     @Test
@@ -390,7 +402,9 @@ class ProxiedLookupTest extends ProxyTestBase {
         });
 
         client.lookup(fixture.records.service.address(), result -> {});
-        fixture.advanceTime(1000);
+        fixture.advanceTime(500);
+        assertThat(nonces).as("one attempt in flight (O1)").hasSize(1);
+        fixture.advanceTime(500);
 
         assertThat(nonces).hasSize(2);
     }

@@ -75,6 +75,6 @@ class ProxyFallbackTest extends ProxyTestBase {
 
         assertThat(countDirectQueries(() -> lookup(client))).isZero();
 
-        assertThat(askedReplicas).hasSizeBetween(3, 8).doesNotHaveDuplicates().isSubsetOf(fixture.getClosest());
+        assertThat(askedReplicas).hasSizeBetween(3, 6).doesNotHaveDuplicates().isSubsetOf(fixture.getClosest());
     }
 }

@@ -95,6 +95,18 @@ class TunnelDeliveryTest {
         assertThat(fixture.getDatagrams(DatagramType.LINK_ACK)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void firstLossOfANewTunnelIsRepaired(int linkIndex) {
+        Tunnel tunnel = buildTunnel();
+        long losslessMillis = measureRequestMillis(tunnel);
+        int[] cellsUntilLoss = {linkIndex};
+        fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL || cellsUntilLoss[0]-- != 0);
+
+        assertThat(measureRequestMillis(tunnel) - losslessMillis).isBetween(1L, 150L);
+        assertThat(fixture.servedRequests).hasSize(2);
+    }
+
     @Test
     void onlyForwardCellsAreAcknowledgedAndNoneOnceLinksProveLossless() {
         fixture.network.setDelayMillis(50);

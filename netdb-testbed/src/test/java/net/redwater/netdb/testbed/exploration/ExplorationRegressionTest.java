@@ -78,6 +78,46 @@ class ExplorationRegressionTest {
                 .doesNotContain(OperationResult.Status.SAVED);
     }
 
+    /** No router can tell the two cases apart, and in the second an answer of the survivors would be stale (R7). */
+    @ParameterizedTest(name = "rolled back: {0}")
+    @ValueSource(booleans = {false, true})
+    void restartedClosestGroupServesALiveRecordOnceTheOtherFloodfillsReturn(boolean rolledBack) {
+        SimulatedNetwork network =
+                SimulatedNetwork.builder().floodfillCount(24).relayCount(24).start();
+        network.advanceTime(60_000);
+        ServiceIdentity service = network.createService();
+        network.getRouter(30).publish(service, network.createRecord());
+        List<SimulatedRouter> floodfills = network.getRouters().subList(0, 24);
+        List<SimulatedRouter> survivors =
+                network.getClosestReplicas(service.address()).subList(0, 6);
+        network.advanceTime(1000);
+        List<Integer> backupIds =
+                survivors.stream().map(SimulatedRouter::createBackup).toList();
+        OperationResult.Saved saved =
+                (OperationResult.Saved) network.getRouter(30).publish(service, network.createRecord());
+        network.advanceTime(1000);
+        floodfills.forEach(SimulatedRouter::crash);
+        network.advanceTime(60_000);
+        for (int index = 0; rolledBack && index < survivors.size(); index++) {
+            survivors.get(index).restoreBackup(backupIds.get(index));
+        }
+        survivors.forEach(SimulatedRouter::start);
+        network.advanceTime(5000);
+        SimulatedRouter reader = network.getRouter(31);
+
+        assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(reader.getNode().getMembership().isReady()).isFalse();
+
+        floodfills.stream().filter(router -> !survivors.contains(router)).forEach(SimulatedRouter::start);
+        network.advanceTime(5000);
+
+        assertThat(reader.lookup(service.address()))
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(found.record().getStamp())
+                                .isEqualTo(saved.record().getStamp()));
+    }
+
     @Test
     void closestGroupServesALiveRecordUntilTheTableExpires() {
         SimulatedNetwork network =

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ProcessorOverloadTest {
     private static final int SURGE_SECONDS = 10;
 
-    /** The hosts have time for about 2.3 times the base load. */
+    /** The hosts have time for about 2.8 times the base load. */
     private static final String SCENARIO = """
             warmup = "5s"
             duration = "25s"
@@ -45,24 +45,31 @@ class ProcessorOverloadTest {
 
     @Test
     void saturatedHostsKeepTheirGoodputAndRefuseTheRest() {
-        JsonNode peakReport = runSurge(2.5);
+        JsonNode peakReport = runSurge(3);
         JsonNode report = runSurge(8);
 
+        assertThat(peakReport.at("/timeline/5/lookup_p50_ms").asDouble())
+                .as("latency of saturated hosts")
+                .isGreaterThan(700);
+        assertThat(peakReport.at("/lookups/failed_count").asLong())
+                .as("failures among the surge's 9,600 lookups")
+                .isLessThan(192);
         assertThat(getGoodput(peakReport))
-                .as("goodput of 800 offered lookups a second")
-                .isGreaterThan(680);
+                .as("goodput of 960 offered lookups a second")
+                .isGreaterThan(0.85 * 960);
         assertThat(getGoodput(report)).isGreaterThan(0.9 * getGoodput(peakReport));
         assertThat(report.at("/segments/0/success_p50_ms").asDouble()).isLessThan(1500);
         assertThat(report.at("/lookups/failed_count").asLong()).isPositive();
         for (JsonNode each : List.of(peakReport, report)) {
             assertThat(each.at("/lookups/by_status/BUSY").asLong())
                     .isEqualTo(each.at("/lookups/failed_count").asLong());
+            assertThat(each.get("violations")).allMatch(count -> count.asLong() == 0);
             assertRecovery(each.get("timeline"));
         }
     }
 
     private static double getGoodput(JsonNode report) {
-        return report.at("/segments/0/goodput_per_second").asDouble();
+        return report.at("/segments/0/goodput_by_completion_per_second").asDouble();
     }
 
     private static JsonNode runSurge(double lookupFactor) {

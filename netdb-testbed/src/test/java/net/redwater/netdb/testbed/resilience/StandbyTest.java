@@ -99,6 +99,19 @@ class StandbyTest {
     }
 
     @Test
+    void primaryThatUpdatedItsRecordJustBeforeLearnsWithinTenMinutesThatItWasSuperseded() {
+        RecordedPublication.start(firstHost, master, firstRecord, HostRole.PRIMARY);
+        network.advanceTime(400_000);
+        RecordedPublication update =
+                RecordedPublication.start(firstHost, master, network.createRecord(), HostRole.PRIMARY);
+        network.advanceTime(10_000);
+        SignedRecord other = assertSaved(secondHost, master, secondRecord);
+
+        network.advanceTime(595_000);
+        assertThat(update.supersedingVersions).containsExactly(other.getHeader().version());
+    }
+
+    @Test
     void primaryThatUpdatesItsRecordOftenStillLearnsThatItWasSuperseded() {
         RecordedPublication.start(firstHost, master, firstRecord, HostRole.PRIMARY);
         network.advanceTime(400_000);
