@@ -254,6 +254,7 @@ final class AttemptScheduler {
         }
         boolean isUrgent = attempt.index() == 0 || settings.rank() == AttemptQueue.Rank.RENEWAL;
         long roundTripMillis = attempts.getRoundTripMillis(tunnel)
+                + context.admission().getTimeoutExtensionMillis()
                 + context.environment().scheduler().estimateQueueingMillis(ROUND_TRIP_LINK_COUNT);
         state = State.AWAITING_RESPONSE;
         OptionalLong fanOutMillis = operation.getFanOutMillis(attempt);

@@ -31,7 +31,7 @@ public final class DirectoryClient {
         this.versionMemory = versionMemory;
         this.identitySecret = identitySecret;
         operations = new OperationTracker(context);
-        guard = new OperationGuard(context.environment(), context.membership());
+        guard = new OperationGuard(context);
         lookups = new SharedLookups(context, this::startGuardedLookup);
     }
 

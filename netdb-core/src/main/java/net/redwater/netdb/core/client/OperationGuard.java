@@ -2,10 +2,13 @@ package net.redwater.netdb.core.client;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.Admission;
+import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
@@ -28,15 +31,17 @@ final class OperationGuard {
 
     private final Environment environment;
     private final MembershipView membership;
+    private final Admission admission;
 
     /** In the order of the calls, so that a later publish gets a higher version. */
     private final Set<Call> waitingCalls = new LinkedHashSet<>();
 
     private Cancellable pollTimer = Cancellable.NONE;
 
-    OperationGuard(Environment environment, MembershipView membership) {
-        this.environment = environment;
-        this.membership = membership;
+    OperationGuard(ClientContext context) {
+        environment = context.environment();
+        membership = context.membership();
+        admission = context.admission();
     }
 
     /** Starts a lookup that has already waited for {@code waitMillis}, and again if the clock changes before its result. */
@@ -181,10 +186,11 @@ final class OperationGuard {
                 scheduleTimeout();
                 return;
             }
-            finish(new OperationResult.Unavailable(
+            finish(new OperationResult.Unavailable(Objects.requireNonNullElse(
+                    PathDelay.describeLatency(admission.getPathDelayMillis()),
                     environment.clock().isVerified()
                             ? "too little time was left after this router had verified its clock"
-                            : "this router cannot reach most floodfills, or they do not confirm its clock"));
+                            : "this router cannot reach most floodfills, or they do not confirm its clock")));
         }
 
         void finish(OperationResult result) {

@@ -60,7 +60,7 @@ public final class Publisher {
         this.observer = observer;
         signer = new RecordSigner(context.environment(), context.network().parameters(), owner, versionMemory);
         operations = new OperationTracker(context);
-        guard = new OperationGuard(context.environment(), context.membership());
+        guard = new OperationGuard(context);
         backoff = new Backoff(
                 context.environment().random(), INITIAL_ATTEMPT_INTERVAL_MILLIS, MAX_ATTEMPT_INTERVAL_MILLIS);
         republisher = new Republisher(context);

@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.client;
 
+import net.redwater.netdb.core.overload.PathDelay;
+
 /** Tells a caller why its call has reached the deadline. No decision depends on it. */
 final class TimeoutCause {
     private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
@@ -13,8 +15,11 @@ final class TimeoutCause {
                         .wasCongestedSince(context.getMonotonicMillis() - AttemptScheduler.OPERATION_TIMEOUT_MILLIS)
                 || context.admission().isOverloaded()
                 || Math.round(context.tunnels().getRefusedBuildCount()) > 0;
+        String latency = PathDelay.describeLatency(context.admission().getPathDelayMillis());
         if (overloaded) {
             return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
+        } else if (latency != null) {
+            return new OperationResult.Unavailable(latency);
         } else if (context.membership().isIsolated()) {
             return new OperationResult.Unavailable("this router cannot reach most floodfills");
         } else if (respondingTunnelCount == 0 && !context.membership().isReady()) {

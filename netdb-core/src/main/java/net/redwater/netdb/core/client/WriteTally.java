@@ -1,8 +1,10 @@
 package net.redwater.netdb.core.client;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Response;
@@ -58,17 +60,23 @@ final class WriteTally {
         return getQuorums(QuorumPolicy::getConfirmedSaveQuorums);
     }
 
+    /** The two kinds of confirmation make no quorum together: a catch-up may lie between a slow one and a prompt one. */
     Strength getStrength() {
+        return Collections.max(
+                List.of(getStrength(this::hasConfirmedPromptly), getStrength(this::hasConfirmedWithoutCatchUp)));
+    }
+
+    private Strength getStrength(Predicate<Contact> confirmed) {
         if (!context.membership().isWritable()) {
             return Strength.NONE;
         }
-        if (Quorum.areMet(getConfirmedQuorums(), this::hasConfirmed)) {
+        if (Quorum.areMet(getConfirmedQuorums(), confirmed)) {
             return Strength.CONFIRMED_SAVE;
         }
-        if (Quorum.areMet(getQuorums(QuorumPolicy::getSaveQuorums), this::hasConfirmed)) {
-            return Quorum.areMet(getClosestQuorums(), this::hasConfirmed) ? Strength.CLOSEST_SAVE : Strength.SAVE;
+        if (Quorum.areMet(getQuorums(QuorumPolicy::getSaveQuorums), confirmed)) {
+            return Quorum.areMet(getClosestQuorums(), confirmed) ? Strength.CLOSEST_SAVE : Strength.SAVE;
         }
-        return Quorum.areMet(getQuorums(QuorumPolicy::getSeniorSaveQuorums), this::hasConfirmed)
+        return Quorum.areMet(getQuorums(QuorumPolicy::getSeniorSaveQuorums), confirmed)
                 ? Strength.SENIORS_ONLY
                 : Strength.NONE;
     }
@@ -86,6 +94,18 @@ final class WriteTally {
     }
 
     boolean hasConfirmed(Contact replica) {
+        return hasConfirmedPromptly(replica) || hasConfirmedWithoutCatchUp(replica);
+    }
+
+    /** A replica that has lost its confirmation catches up from one of the rest of the quorum, which then has the version or says so. */
+    private boolean hasConfirmedWithoutCatchUp(Contact replica) {
+        return replies.findReply(replica) instanceof DirectoryReply.Stored stored
+                && !stored.afterCatchUp()
+                && context.getMonotonicMillis() - replies.getAttemptStartMillis(replica)
+                        <= StoreQuery.SLOW_ATTEMPT_MILLIS;
+    }
+
+    private boolean hasConfirmedPromptly(Contact replica) {
         // A replica that holds this publisher's next version has made this one obsolete, which is as good. Only
         // the record shows that it is not that of a newer delegation.
         return (replies.findReply(replica) instanceof DirectoryReply.Stored

@@ -16,7 +16,7 @@ public sealed interface DirectoryReply {
             ByteReader reader = new ByteReader(payload);
             int code = reader.readU8();
             DirectoryReply reply = switch (code) {
-                case Stored.CODE -> new Stored();
+                case Stored.CODE -> new Stored(reader.readBoolean());
                 case NotReady.CODE -> new NotReady();
                 case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
@@ -118,13 +118,17 @@ public sealed interface DirectoryReply {
         }
     }
 
-    /** The version in the store query is on the replica's disk. */
-    record Stored() implements DirectoryReply {
+    /**
+     * The version in the store query is on the replica's disk.
+     *
+     * @param afterCatchUp whether a peer's catch-up may have read the replica within {@link StoreQuery#SLOW_ATTEMPT_MILLIS}
+     */
+    record Stored(boolean afterCatchUp) implements DirectoryReply {
         private static final int CODE = 3;
 
         @Override
         public byte[] encode() {
-            return new byte[] {CODE};
+            return new ByteWriter(2).writeU8(CODE).writeBoolean(afterCatchUp).toByteArray();
         }
     }
 

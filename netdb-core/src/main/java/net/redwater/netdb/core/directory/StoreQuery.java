@@ -18,6 +18,9 @@ public record StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNon
      */
     public static final int ATTEMPT_MILLIS = 3000;
 
+    /** How long confirmations count if none of their replicas has served a catch-up in this time before its own (R4). */
+    public static final int SLOW_ATTEMPT_MILLIS = 10_000;
+
     /** How a replica that lacks the version gets the record. */
     public enum Delivery {
         /** It asks for the request's upload, and floods it. */

@@ -83,6 +83,16 @@ final class AttachmentFetcher {
         return deferred ? 0 : limit;
     }
 
+    /** Returns whether an attachment has been offered and is still missing. */
+    boolean isPulling() {
+        for (Download download : downloads) {
+            if (download.offered && !download.fetched) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void recordPullByQuery(Query query) {
         Download download = new Download(query);
         download.pullCount = 1;

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
@@ -40,7 +41,10 @@ final class FanOut implements Cancellable {
     private final AttachmentFetcher attachments;
     private final @Nullable UploadSender uploads;
     private final List<Request.CompletionRule> rules;
-    private final long timeoutAtMillis;
+    private final long startMillis;
+
+    /** Null for a relayed request, whose origin has set the timeout that it can afford. */
+    private final @Nullable Admission directAdmission;
 
     /** Whether unresponsive targets count as failed. The origin of a relayed read gains more from its next attempt. */
     private final boolean endsEarly;
@@ -77,13 +81,14 @@ final class FanOut implements Cancellable {
         this.plan = plan;
         this.listener = listener;
         long nowMillis = getNowMillis();
-        timeoutAtMillis = nowMillis + plan.timeoutMillis();
+        startMillis = nowMillis;
+        directAdmission = relayFlow == null ? dispatcher.getLoadControl() : null;
         @Nullable Query[] targets = new Query[plan.targets().size()];
         for (int index = 0; index < targets.length; index++) {
             Endpoint endpoint = endpointResolver.apply(index);
             if (endpoint != null) {
-                targets[index] =
-                        new Query(this, index, endpoint, dispatcher.getPeers().getPeer(endpoint, nowMillis));
+                targets[index] = new Query(
+                        this, index, endpoint, dispatcher.getPeers().getPeer(endpoint, nowMillis), relayFlow == null);
             }
         }
         attachments = new AttachmentFetcher(dispatcher, plan, attachmentLimit);
@@ -164,7 +169,7 @@ final class FanOut implements Cancellable {
     private void advanceState() {
         assert state != State.CLOSED : "a closed fan-out has received an input";
         long nowMillis = getNowMillis();
-        if (nowMillis >= timeoutAtMillis) {
+        if (nowMillis >= getTimeoutAtMillis()) {
             finish(false);
             return;
         }
@@ -252,7 +257,7 @@ final class FanOut implements Cancellable {
 
     /** A timer whose deadline has moved is replaced, because letting it fire would cost the thread a wake-up. */
     private void setTimer(long deadlineMillis, long nowMillis) {
-        long atMillis = Math.min(deadlineMillis, timeoutAtMillis);
+        long atMillis = Math.min(deadlineMillis, getTimeoutAtMillis());
         if (atMillis != timerAtMillis) {
             timer.cancel();
             timerAtMillis = atMillis;
@@ -261,6 +266,14 @@ final class FanOut implements Cancellable {
                 advanceState();
             });
         }
+    }
+
+    /** The path delay counts once for the queries, and once more for a transfer after them (O4). */
+    private long getTimeoutAtMillis() {
+        long extensionMillis = directAdmission == null ? 0 : directAdmission.getTimeoutExtensionMillis();
+        return startMillis
+                + plan.timeoutMillis()
+                + (uploads != null || attachments.isPulling() ? 2 : 1) * extensionMillis;
     }
 
     private long getNowMillis() {

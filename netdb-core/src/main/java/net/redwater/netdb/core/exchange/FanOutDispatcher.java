@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes the targets' datagrams to the fan-outs of one router, and records in the peer table what they show. */
 final class FanOutDispatcher {
+    /** A router with few unanswered queries awaits their replies this long, so that it can measure a path that is too slow. */
+    private static final long LATE_REPLY_TIMEOUT_MILLIS = 30_000;
+
+    private static final int MAX_LATE_QUERY_COUNT = 256;
+
     private final Environment environment;
     private final LoadControl loadControl;
-    private final PeerTable peers = new PeerTable();
+    private final PeerTable peers;
 
-    /** Oldest first. An unanswered query stays after its fan-out has closed, for as long as any fan-out would wait. */
+    /** Oldest first. An unanswered query stays after its fan-out has closed, for at least as long as any fan-out would wait. */
     private final Map<Integer, Query> queriesById = new LinkedHashMap<>();
 
     private final Counter sentQueries;
@@ -24,6 +29,7 @@ final class FanOutDispatcher {
     FanOutDispatcher(Environment environment, LoadControl loadControl) {
         this.environment = environment;
         this.loadControl = loadControl;
+        peers = new PeerTable(loadControl);
         sentQueries = environment.metrics().getCounter("queries_sent", "Queries sent, directly or as a last relay.");
         retransmittedQueries =
                 environment.metrics().getCounter("queries_retransmitted", "Retransmissions of unanswered queries.");
@@ -44,7 +50,7 @@ final class FanOutDispatcher {
     /** Gives {@code query} its ID, and routes its target's datagrams to it. */
     void addQuery(Query query, long nowMillis) {
         Iterator<Query> oldest = queriesById.values().iterator();
-        while (oldest.hasNext() && nowMillis - oldest.next().sentAtMillis > Request.MAX_TIMEOUT_MILLIS) {
+        while (oldest.hasNext() && nowMillis - oldest.next().sentAtMillis > getRetentionMillis()) {
             oldest.remove();
         }
         do {
@@ -76,6 +82,9 @@ final class FanOutDispatcher {
         if (!reply.hasFlag(ReplyDatagram.DEFERRED_FLAG)) {
             query.peer.recordRoundTrip(nowMillis - query.sentAtMillis);
             loadControl.recordRoundTrip(source, nowMillis - query.sentAtMillis);
+            if (query.direct) {
+                loadControl.recordDirectReply(query.sentAtMillis);
+            }
         }
         if (query.fanOut == null) {
             queriesById.remove(query.queryId);
@@ -112,6 +121,12 @@ final class FanOutDispatcher {
         if (query.fanOut != null) {
             query.fanOut.handleUploadRequest(query, request);
         }
+    }
+
+    private long getRetentionMillis() {
+        return queriesById.size() <= MAX_LATE_QUERY_COUNT
+                ? LATE_REPLY_TIMEOUT_MILLIS
+                : Request.MAX_TIMEOUT_MILLIS + 2 * loadControl.getTimeoutExtensionMillis();
     }
 
     private @Nullable Query findQuery(Endpoint source, int queryId) {

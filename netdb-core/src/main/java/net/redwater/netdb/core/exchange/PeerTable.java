@@ -2,6 +2,7 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.Map;
 import net.redwater.netdb.core.collection.BoundedMap;
+import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /**
@@ -28,6 +29,7 @@ final class PeerTable {
     private static final double PEER_GAIN = 1.0 / 4;
     private static final double SHARED_GAIN = 1.0 / 16;
 
+    private final Admission admission;
     private final Map<Endpoint, Peer> peers = new BoundedMap<>(MAX_PEER_COUNT);
 
     /** The mean and the mean deviation of peers' first samples, which describe a peer that has none. */
@@ -76,7 +78,10 @@ final class PeerTable {
         long getTimeoutMillis() {
             double expectedMillis =
                     isMeasured() ? roundTripMillis : unknownRoundTripMillis + 2 * unknownDeviationMillis;
-            return (long) Math.ceil(Math.min(MAX_TIMEOUT_MILLIS, expectedMillis + getMarginMillis()));
+            double extensionMillis = (double) admission.getTimeoutExtensionMillis();
+            return (long) Math.ceil(Math.min(
+                    MAX_TIMEOUT_MILLIS + extensionMillis,
+                    Math.max(expectedMillis, extensionMillis) + getMarginMillis()));
         }
 
         boolean isProbeDue(long nowMillis) {
@@ -131,6 +136,10 @@ final class PeerTable {
                 unansweredSinceMillis = Long.MAX_VALUE;
             }
         }
+    }
+
+    PeerTable(Admission admission) {
+        this.admission = admission;
     }
 
     Peer getPeer(Endpoint endpoint, long nowMillis) {

@@ -9,6 +9,9 @@ final class Query {
     final Endpoint endpoint;
     final PeerTable.Peer peer;
 
+    /** Whether it is the router's own, and not a tunnel's. */
+    final boolean direct;
+
     /** Null once the fan-out has closed. A reply that arrives later still tells the peer's round trip. */
     @Nullable
     FanOut fanOut;
@@ -18,7 +21,8 @@ final class Query {
     long lateAtMillis;
     boolean replied;
 
-    Query(FanOut fanOut, int targetIndex, Endpoint endpoint, PeerTable.Peer peer) {
+    Query(FanOut fanOut, int targetIndex, Endpoint endpoint, PeerTable.Peer peer, boolean direct) {
+        this.direct = direct;
         this.fanOut = fanOut;
         this.targetIndex = targetIndex;
         this.endpoint = endpoint;

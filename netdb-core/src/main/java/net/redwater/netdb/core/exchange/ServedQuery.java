@@ -44,6 +44,7 @@ final class ServedQuery implements IncomingRequest {
     private boolean refused;
     private int pullCount;
     private boolean attachmentPending;
+    private boolean attachmentSent;
     private @Nullable FragmentRequest waitingPull;
     private @Nullable PendingUpload pendingUpload;
 
@@ -75,6 +76,13 @@ final class ServedQuery implements IncomingRequest {
     }
 
     /** Returns whether the query was refused with a BUSY datagram, so that nothing about it needs to be remembered. */
+    /** Returns whether a direct query of the last {@code maxAgeMillis} still awaits its pull or its upload. */
+    boolean isDirectTransferPending(long maxAgeMillis) {
+        return !QueryNonces.isExpiring(query.nonce())
+                && ((attachment != null && !attachmentSent) || pendingUpload != null)
+                && environment.clock().getMonotonicMillis() - receivedAtMillis < maxAgeMillis;
+    }
+
     boolean isShed() {
         return shed;
     }
@@ -224,6 +232,7 @@ final class ServedQuery implements IncomingRequest {
 
     /** Seals on demand, because most offers are never pulled. Repeating it yields the same ciphertext. */
     private byte[] sealAttachment() {
+        attachmentSent = true;
         return plaintext
                 .queryCipher()
                 .sealAttachment(Objects.requireNonNull(sealedReply), Objects.requireNonNull(attachment));

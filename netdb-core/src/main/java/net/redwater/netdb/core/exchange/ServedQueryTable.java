@@ -1,9 +1,9 @@
 package net.redwater.netdb.core.exchange;
 
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class ServedQueryTable {
 
     private static final class TableEntry {
         final ServedQuery query;
-        final long expiresAtMillis;
+        long expiresAtMillis;
         long byteCount;
 
         TableEntry(ServedQuery query, long expiresAtMillis) {
@@ -79,13 +79,21 @@ final class ServedQueryTable {
 
     private void evictEntries() {
         long nowMillis = clock.getMonotonicMillis();
-        for (Iterator<TableEntry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
-            TableEntry oldest = iterator.next();
+        while (!entries.isEmpty()) {
+            Map.Entry<Key, TableEntry> first = entries.entrySet().iterator().next();
+            Key key = first.getKey();
+            TableEntry oldest = first.getValue();
             if (byteCount <= MAX_BYTES && nowMillis < oldest.expiresAtMillis) {
                 return;
             }
-            byteCount -= oldest.byteCount;
-            iterator.remove();
+            entries.remove(key);
+            if (byteCount <= MAX_BYTES && oldest.query.isDirectTransferPending(PathDelay.MAX_MILLIS)) {
+                // Its sender may be behind a slow path (O4).
+                oldest.expiresAtMillis = nowMillis + Request.MAX_TIMEOUT_MILLIS;
+                entries.put(key, oldest);
+            } else {
+                byteCount -= oldest.byteCount;
+            }
         }
     }
 }

@@ -41,6 +41,10 @@ final class ReadinessTracker {
     private final Placement placement;
     private final ReplicaState state;
     private final DiskVerifier diskVerifier;
+
+    /** Initially the start of this process, because the previous one may have served a catch-up. */
+    private long servedCatchUpMillis;
+
     private final AntiEntropy antiEntropy;
     private final CatchUp catchUp;
     private final Counter catchUpCounter;
@@ -93,6 +97,7 @@ final class ReadinessTracker {
                         "floodfill_catch_ups",
                         "Catch-ups after a restart, a lost disk or a change of the floodfill table.");
         processStartMillis = diskVerifier.getStartMillis();
+        servedCatchUpMillis = processStartMillis;
         table = membership.getTable();
         firstStartUnverified = state.isFirstStart();
         diskVerifier.setListener(this::handlePeerNews);
@@ -379,6 +384,15 @@ final class ReadinessTracker {
                 .toList();
         contacts.remove(placement.getPosition());
         antiEntropy.setPeers(range, contacts);
+    }
+
+    void recordServedCatchUp() {
+        servedCatchUpMillis = getNowMillis();
+    }
+
+    /** Returns whether a peer may have lost its confirmation of a slow store, and have missed the version here (R4). */
+    boolean mayHaveServedCatchUp() {
+        return getNowMillis() - servedCatchUpMillis <= StoreQuery.SLOW_ATTEMPT_MILLIS;
     }
 
     private boolean isInRanges(Gap gap) {

@@ -52,6 +52,7 @@ final class ReconciliationHandler {
         long cursor = 0;
         if (!query.isOutdated(logId)) {
             if (query.isCoverageRequested()) {
+                readinessTracker.recordServedCatchUp();
                 page.writeSizedBytes(
                         readinessTracker.getCoverage().encode(query.window().range(), MAX_COVERAGE_BYTES));
             }

@@ -239,7 +239,7 @@ final class StoreHandler implements RequestHandler {
                 && !readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
             waiter.request.refuse(new DirectoryReply.NotReady().encode());
         } else if (conflictingRecord == null) {
-            waiter.request.reply(new DirectoryReply.Stored().encode(), null);
+            waiter.request.reply(new DirectoryReply.Stored(readinessTracker.mayHaveServedCatchUp()).encode(), null);
         } else {
             waiter.request.reply(
                     new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflictingRecord.getBytes());

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.MembershipStatus;
 import net.redwater.netdb.core.overload.LoadControl;
+import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.presence.Presence;
 import net.redwater.netdb.core.presence.PresenceSettings;
 import net.redwater.netdb.core.presence.PresenceStatus;
@@ -249,14 +250,20 @@ public final class RouterNode {
 
     private List<String> findProblems(long clockOffsetMillis) {
         List<String> problems = new ArrayList<>();
+        long delayMillis = exchange.getLoadControl().getPathDelayMillis();
+        String latency = PathDelay.describeLatency(delayMillis);
+        if (latency != null
+                && (PathDelay.isUnusable(delayMillis) || !membership.isReady() || membership.isIsolated())) {
+            problems.add("Lookups and publishes time out, because " + latency + ". Check the uplink for a queue.");
+        }
         String mismatch = membership.findSettingsMismatch();
         if (mismatch != null) {
             problems.add("Lookups and publishes are refused, because " + mismatch + ".");
-        } else if (!membership.isReady()) {
+        } else if (!membership.isReady() && latency == null) {
             problems.add("No current floodfill table: too few seeds or floodfills have answered"
                     + (getClock().isVerified() ? "." : " and confirmed the clock. They ignore another network_id."));
         }
-        if (membership.isIsolated()) {
+        if (membership.isIsolated() && latency == null) {
             problems.add("Most floodfills are unreachable, so this router assumes that it is cut off.");
         }
         Endpoint unreachable = membership.findUnreachableEndpoint();

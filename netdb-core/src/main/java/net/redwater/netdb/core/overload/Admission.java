@@ -18,6 +18,16 @@ public interface Admission {
         return 0;
     }
 
+    /** Returns the {@link PathDelay} that all round trips of this router share, or 0 on a usual path. */
+    default long getPathDelayMillis() {
+        return 0;
+    }
+
+    /** Returns what a timeout adds for one round trip: the path delay, bounded, and a margin for its variation (O4). */
+    default long getTimeoutExtensionMillis() {
+        return Math.min(PathDelay.MAX_MILLIS, getPathDelayMillis() * 9 / 8);
+    }
+
     /** Returns whether the processor or the uplink has had a standing queue for seconds, not just in a burst. */
     default boolean isOverloaded() {
         return false;

@@ -40,6 +40,7 @@ public final class LoadControl implements Admission {
     private final LeakyBucket recentRefusals;
 
     private final RedundancyBudget redundancyBudget;
+    private final PathDelay pathDelay = new PathDelay();
     private final Map<TrafficClass, Share> shares = new EnumMap<>(TrafficClass.class);
 
     /** Limits the transport of {@code hostEnvironment}. The router must send through {@link #getTransport} only. */
@@ -174,6 +175,16 @@ public final class LoadControl implements Admission {
     public void recordRoundTrip(Endpoint peer, long roundTripMillis) {
 
         uplink.recordRoundTrip(peer, roundTripMillis, environment.scheduler().estimateQueueingMillis(1));
+    }
+
+    /** Records a reply without intended delay to a query of this router's own, which was sent at {@code sendMillis}. */
+    public void recordDirectReply(long sendMillis) {
+        pathDelay.recordReply(sendMillis, getNowMillis());
+    }
+
+    @Override
+    public long getPathDelayMillis() {
+        return pathDelay.getMillis(getNowMillis());
     }
 
     /** Returns the budget of the redundant work that belongs to no identity, such as a relay's retransmissions (O1). */

@@ -55,7 +55,9 @@ final class DialBackCheck {
         timer = context.environment()
                 .scheduler()
                 .schedule(
-                        forwarders.isEmpty() ? 0 : TIMEOUT_MILLIS,
+                        forwarders.isEmpty()
+                                ? 0
+                                : TIMEOUT_MILLIS + 2 * context.admission().getTimeoutExtensionMillis(),
                         () -> finishTest(
                                 2 * acceptedOrderCount > PAIR_COUNT ? Outcome.NOT_RECEIVED : Outcome.INCONCLUSIVE));
     }

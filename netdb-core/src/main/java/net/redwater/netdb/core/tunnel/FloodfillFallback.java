@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
@@ -36,6 +37,9 @@ final class FloodfillFallback {
     /** A router usually has a sample within this time of its start. An operation that began then can still succeed afterwards. */
     private static final long SAMPLE_TIMEOUT_MILLIS = 4_000;
 
+    /** The round trips until then: one each for the path delay and the poll, and two each for the roster and the sample. */
+    private static final int SAMPLE_ROUND_TRIP_COUNT = 6;
+
     /** A hop may be down only because later relays failed, so the first two rounds of builds prefer it to a floodfill. */
     private static final long DOWN_HOP_TRIAL_MILLIS = START_DELAY_MILLIS + 2 * BuildScheduler.RETRY_INTERVAL_MILLIS;
 
@@ -46,6 +50,7 @@ final class FloodfillFallback {
     private static final int TEMPORARY_HOP_COUNT = 2;
 
     private final Clock clock;
+    private final Admission admission;
     private final RelaySelector selector;
     private final FirstHopSet firstHops;
     private final FloodfillSurvey survey;
@@ -57,7 +62,9 @@ final class FloodfillFallback {
     private long firstRequestMillis;
     private long lastRequestMillis = FirstHop.NEVER;
 
-    FloodfillFallback(Clock clock, RelaySelector selector, FirstHopSet firstHops, FloodfillSurvey survey) {
+    FloodfillFallback(
+            Clock clock, Admission admission, RelaySelector selector, FirstHopSet firstHops, FloodfillSurvey survey) {
+        this.admission = admission;
         this.clock = clock;
         this.selector = selector;
         this.firstHops = firstHops;
@@ -69,7 +76,9 @@ final class FloodfillFallback {
     boolean isNeeded(List<TunnelPath> workingPaths, long failureCount, boolean hasDemand) {
         // Without a sample no build can fail. Floodfills serve none while most are unreachable, or have just lost their
         // records.
-        boolean sampleOverdue = hasDemand && clock.getMonotonicMillis() - creationMillis >= SAMPLE_TIMEOUT_MILLIS;
+        boolean sampleOverdue = hasDemand
+                && clock.getMonotonicMillis() - creationMillis
+                        >= SAMPLE_TIMEOUT_MILLIS + SAMPLE_ROUND_TRIP_COUNT * admission.getTimeoutExtensionMillis();
         boolean failing = failureCount >= MIN_FAILURE_COUNT
                 || (!selector.hasEnoughRelays() && (sampleOverdue || survey.hasFoundOutage()));
         long lastRelayCount =
@@ -173,13 +182,16 @@ final class FloodfillFallback {
 
     /** An earlier acknowledgment of {@code hop} may predate the outage. */
     private boolean isCutOff(FirstHop hop) {
-        return survey.hasFoundOutage() && hop.isSilentSince(lastRequestMillis - ACKNOWLEDGMENT_DELAY_MILLIS);
+        return survey.hasFoundOutage()
+                && hop.isSilentSince(
+                        lastRequestMillis - ACKNOWLEDGMENT_DELAY_MILLIS - admission.getTimeoutExtensionMillis());
     }
 
     /** Late builds are evidence against {@code hop} only if the survey has shown that the later relays are reachable. */
     private boolean hasFailed(FirstHop hop) {
         boolean neverAcknowledged = !hop.hasAcknowledgedSince(FirstHop.NEVER)
-                && lastRequestMillis - hop.getLastAttemptMillis() >= BuildScheduler.RETRY_INTERVAL_MILLIS;
+                && lastRequestMillis - hop.getLastAttemptMillis()
+                        >= BuildScheduler.RETRY_INTERVAL_MILLIS + admission.getTimeoutExtensionMillis();
         return neverAcknowledged
                 || !hop.isResponsive()
                 || (hop.isDown() && (hop.needsVerification() || survey.hasFoundOutage()));

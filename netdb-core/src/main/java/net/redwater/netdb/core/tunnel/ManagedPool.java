@@ -41,6 +41,9 @@ final class ManagedPool implements TunnelPool {
 
     private static final long REFUSED_BUILD_WINDOW_MILLIS = 20_000;
 
+    /** On a slower path, a build, a publish's lookup and its store do not fit into one call. */
+    private static final long MAX_ON_DEMAND_DELAY_MILLIS = 2_500;
+
     private final OriginContext context;
     private final PoolKind kind;
     private final TunnelRanking ranking;
@@ -84,7 +87,7 @@ final class ManagedPool implements TunnelPool {
 
     @Override
     public Cancellable addDemand(Runnable listener) {
-        boolean wasIdle = !needsTunnels();
+        boolean wasIdle = kind == PoolKind.SERVICE && !hasDemand();
         Object key = new Object();
         demands.put(key, listener);
         if (wasIdle) {
@@ -107,7 +110,9 @@ final class ManagedPool implements TunnelPool {
     }
 
     PoolKind getKind() {
-        return kind;
+        return kind == PoolKind.SERVICE && context.getExtensionMillis() > MAX_ON_DEMAND_DELAY_MILLIS
+                ? PoolKind.STANDING_SERVICE
+                : kind;
     }
 
     boolean hasDemand() {
@@ -173,6 +178,15 @@ final class ManagedPool implements TunnelPool {
         handleHealthChange();
     }
 
+    /** A failed tunnel has answered. If no other works, all have met the same sudden delay, and none needs a rebuild (O4). */
+    void restoreTunnel(OriginTunnel tunnel) {
+        if (needsTunnels()
+                && ranking.getWorkingPaths().size() < TunnelRanking.MIN_WORKING_COUNT
+                && !ranking.getTunnels().contains(tunnel)) {
+            ranking.addTunnel(tunnel);
+        }
+    }
+
     void handleHealthChange() {
         scheduleMaintenance();
         // A listener may add or cancel any demand.
@@ -205,7 +219,7 @@ final class ManagedPool implements TunnelPool {
     }
 
     private boolean needsTunnels() {
-        return !closed && (kind == PoolKind.CLIENT || hasDemand());
+        return !closed && (getKind() != PoolKind.SERVICE || hasDemand());
     }
 
     /** Events of the same instant share one round of builds. */
@@ -245,7 +259,11 @@ final class ManagedPool implements TunnelPool {
 
     private void retireTunnel(OriginTunnel tunnel) {
         ranking.removeTunnel(tunnel);
-        context.environment().scheduler().schedule(DRAIN_MILLIS, tunnel::close);
+        context.environment().scheduler().schedule(DRAIN_MILLIS + context.getExtensionMillis(), () -> {
+            if (!ranking.getTunnels().contains(tunnel)) {
+                tunnel.close();
+            }
+        });
     }
 
     private void releaseTunnels() {

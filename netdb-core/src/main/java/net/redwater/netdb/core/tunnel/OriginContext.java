@@ -23,6 +23,17 @@ record OriginContext(
         return exchange.getLoadControl().mayStart(priority);
     }
 
+    /** Round-trip estimates of tunnels exclude this, and their timeouts add it (O4). */
+    long getExtensionMillis() {
+        return exchange.getLoadControl().getTimeoutExtensionMillis();
+    }
+
+    /** Returns the time since {@code startMillis} without the path delay. */
+    long getNetRoundTripMillis(long startMillis) {
+        return Math.max(
+                0, getNowMillis() - startMillis - exchange.getLoadControl().getPathDelayMillis());
+    }
+
     long getNowMillis() {
         return environment.clock().getMonotonicMillis();
     }

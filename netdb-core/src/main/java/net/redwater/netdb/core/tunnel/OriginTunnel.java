@@ -64,7 +64,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         expiryMillis = creationMillis
                 + pool.getKind().generateLifetimeMillis(context.environment().random());
         link = linkFactory.apply(this);
-        monitor = new TunnelMonitor(context.environment(), buildMillis, this);
+        monitor = new TunnelMonitor(context, buildMillis, this);
         pendingRequests = new PendingRequests(context.environment(), this::handleLosses);
     }
 
@@ -114,7 +114,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             }
             if (pending != null && frame.fragmentIndex() == 0) {
                 monitor.getRoundTrip()
-                        .addSample(Math.max(0, context.getNowMillis() - pending.sentMillis - frame.delayMillis()));
+                        .addSample(context.getNetRoundTripMillis(pending.sentMillis + frame.delayMillis()));
             }
             monitor.recordAnswer(frame);
         }
@@ -125,6 +125,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 case REFUSAL -> handleRefusal(pending, frame);
                 case RECEIPT -> {}
             }
+        }
+        if (previousHealth == TunnelHealth.FAILED && getHealth().isWorking()) {
+            pool.restoreTunnel(this);
         }
         if (getHealth() != previousHealth) {
             pool.handleHealthChange();
@@ -264,7 +267,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     private void cancelRequest(PendingRequests.Entry pending) {
-        if (pending.callback != null && context.getNowMillis() - pending.sentMillis > getRoundTripMillis()) {
+        if (pending.callback != null && context.getNetRoundTripMillis(pending.sentMillis) > getRoundTripMillis()) {
             pool.demoteTunnel(this);
         }
         pending.callback = null;

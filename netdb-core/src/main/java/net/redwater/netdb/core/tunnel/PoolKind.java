@@ -11,7 +11,9 @@ public enum PoolKind {
      * no tunnel or timer without demand. A tunnel lasts for one failing publish: retries keep up the demand, so two last
      * relays that discard stores would otherwise be kept until the record lapsed.
      */
-    SERVICE(2, 12_000);
+    SERVICE(2, 12_000),
+    /** What a service's pool becomes on a path that is too slow for builds on demand. A renewal's retries outlast a tunnel. */
+    STANDING_SERVICE(2, 60_000);
 
     private final int tunnelCount;
     private final long meanLifetimeMillis;

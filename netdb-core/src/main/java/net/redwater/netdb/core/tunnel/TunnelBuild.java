@@ -35,7 +35,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
         this.pool = pool;
         startMillis = context.getNowMillis();
         timer = new DeadlineTimer(context.environment(), this::handleTimeout);
-        timer.setDeadline(startMillis + context.statistics().getRaceDelayMillis());
+        timer.setDeadline(startMillis + context.statistics().getRaceDelayMillis() + context.getExtensionMillis());
         context.statistics().recordBuildStart();
         path.firstHop().recordBuildRequest(startMillis);
         handshake = new OutboundHandshake(
@@ -73,13 +73,12 @@ final class TunnelBuild implements OutboundHandshake.Listener {
             return;
         }
         timer.cancel();
-        long nowMillis = context.getNowMillis();
+        long buildMillis = context.getNetRoundTripMillis(startMillis);
         // A late build may have waited out a pause of this router or of a relay, which is no part of the round trip.
-        long roundTripMillis =
-                Math.min(nowMillis - startMillis, context.statistics().getRaceDelayMillis());
-        context.statistics().recordBuildCompletion(nowMillis - startMillis);
+        long roundTripMillis = Math.min(buildMillis, context.statistics().getRaceDelayMillis());
+        context.statistics().recordBuildCompletion(buildMillis);
         context.firstHops().recordConnectivity(path);
-        path.firstHop().recordBuild(nowMillis);
+        path.firstHop().recordBuild(context.getNowMillis());
         scheduler.handleBuildEnd(
                 this,
                 new OriginTunnel(
@@ -110,7 +109,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
             scheduler.handleBuildEnd(this, null);
         } else {
             late = true;
-            timer.setDeadline(startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS);
+            timer.setDeadline(startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS + context.getExtensionMillis());
             reportFailure(FirstHop.Failure.LATE_BUILD);
             scheduler.handleLateBuild();
         }

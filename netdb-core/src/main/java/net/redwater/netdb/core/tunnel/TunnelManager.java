@@ -42,7 +42,7 @@ public final class TunnelManager {
                 links,
                 selector,
                 firstHops,
-                new FloodfillFallback(environment.clock(), selector, firstHops, survey),
+                new FloodfillFallback(environment.clock(), loadControl, selector, firstHops, survey),
                 new SerialLimit(loadControl),
                 new TunnelStatistics(environment.metrics()));
         relayService = new RelayService(environment, parameters, identity.encryptionKeyPair(), links, exchange);

@@ -37,6 +37,7 @@ final class TunnelMonitor {
     /** An overloaded relay admits some cells. One that refuses this many in a row is taken to refuse all. */
     private static final int MAX_REFUSAL_COUNT = 2;
 
+    private final OriginContext context;
     private final Environment environment;
     private final Listener listener;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator(0);
@@ -74,8 +75,9 @@ final class TunnelMonitor {
         void handleDegradation(FirstHop.@Nullable Failure failure);
     }
 
-    TunnelMonitor(Environment environment, long buildMillis, Listener listener) {
-        this.environment = environment;
+    TunnelMonitor(OriginContext context, long buildMillis, Listener listener) {
+        this.context = context;
+        environment = context.environment();
         this.listener = listener;
         roundTrip.addSample(buildMillis);
         timer = new DeadlineTimer(environment, this::handleTimeout);
@@ -224,6 +226,7 @@ final class TunnelMonitor {
 
     private long getRoundTripBoundMillis() {
         return roundTrip.getUpperBoundMillis()
+                + context.getExtensionMillis()
                 + environment.scheduler().estimateQueueingMillis(TunnelLimits.RELAY_COUNT);
     }
 

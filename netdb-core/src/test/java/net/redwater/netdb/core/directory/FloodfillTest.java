@@ -41,7 +41,7 @@ class FloodfillTest {
 
     @Test
     void refusesAnOlderVersion() {
-        assertThat(store(record)).isEqualTo(new DirectoryReply.Stored());
+        assertThat(store(record)).isInstanceOf(DirectoryReply.Stored.class);
         assertThat(store(fixture.records.signAt(nowMillis - 1)))
                 .isEqualTo(new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK));
     }
@@ -157,7 +157,7 @@ class FloodfillTest {
                 .filter(router -> fixture.table.getReplicas(futureKey).closest().contains(router.contact))
                 .findFirst()
                 .orElseThrow();
-        assertThat(fixture.store(replica, futureKey, future)).isEqualTo(new DirectoryReply.Stored());
+        assertThat(fixture.store(replica, futureKey, future)).isInstanceOf(DirectoryReply.Stored.class);
         fixture.advanceTime(200);
         replica.host.getStorage().getDurableEntries(Storage.Table.RECORDS).clear();
         replica.host.setClockOffsetMillis(-20_000);

@@ -63,6 +63,7 @@ final class ReplicationModel {
         CATCH_UP_COPIES_RECORDS_OF_ANY_AGE,
         ANSWER_SHARES_THE_TIME_OF_THE_READER,
         CATCH_UP_AWAITS_LOST_ACKNOWLEDGMENTS,
+        SLOW_SAVE_COUNTS_NO_SOURCE_OF_A_CATCH_UP,
         GAP_SURVIVES_A_RESTART,
         ONLY_READY_PEERS_COUNT,
         AWAITED_REPLICAS_ARE_INHERITED,
@@ -122,6 +123,7 @@ final class ReplicationModel {
     /**
      * @param oldestTable the oldest table that readers use, and that the publisher counts a save in
      * @param earlyAckMask a replica whose acknowledgment the publisher still counts
+     * @param sourceMask the replicas from which that replica has caught up since, without getting the version
      * @param lossCount the restarts, with any disk
      * @param rolledBack whether a holder has restarted with an old disk that no peer could prove
      */
@@ -131,6 +133,7 @@ final class ReplicationModel {
             int publisherTable,
             int newestTable,
             int earlyAckMask,
+            int sourceMask,
             boolean saved,
             int lossCount,
             boolean rolledBack) {
@@ -138,19 +141,59 @@ final class ReplicationModel {
             List<Replica> changed = new ArrayList<>(replicas);
             changed.set(index, replica);
             return new State(
-                    changed, oldestTable, publisherTable, newestTable, earlyAckMask, saved, lossCount, rolledBack);
+                    changed,
+                    oldestTable,
+                    publisherTable,
+                    newestTable,
+                    earlyAckMask,
+                    sourceMask,
+                    saved,
+                    lossCount,
+                    rolledBack);
         }
 
         State withTables(int oldest, int publisher, int newest) {
-            return new State(replicas, oldest, publisher, newest, earlyAckMask, saved, lossCount, rolledBack);
+            return new State(
+                    replicas, oldest, publisher, newest, earlyAckMask, sourceMask, saved, lossCount, rolledBack);
         }
 
         State withProgress(int ackMask, boolean isSaved, int losses) {
-            return new State(replicas, oldestTable, publisherTable, newestTable, ackMask, isSaved, losses, rolledBack);
+            return new State(
+                    replicas,
+                    oldestTable,
+                    publisherTable,
+                    newestTable,
+                    ackMask,
+                    ackMask == 0 ? 0 : sourceMask,
+                    isSaved,
+                    losses,
+                    rolledBack);
+        }
+
+        State withSources(int mask) {
+            return new State(
+                    replicas,
+                    oldestTable,
+                    publisherTable,
+                    newestTable,
+                    earlyAckMask,
+                    sourceMask | mask,
+                    saved,
+                    lossCount,
+                    rolledBack);
         }
 
         State withRollback() {
-            return new State(replicas, oldestTable, publisherTable, newestTable, earlyAckMask, saved, lossCount, true);
+            return new State(
+                    replicas,
+                    oldestTable,
+                    publisherTable,
+                    newestTable,
+                    earlyAckMask,
+                    sourceMask,
+                    saved,
+                    lossCount,
+                    true);
         }
     }
 
@@ -203,7 +246,15 @@ final class ReplicationModel {
 
     Result search() {
         State initial = new State(
-                Collections.nCopies(replicaCount, new Replica(false, 0, 0, 0, List.of())), 0, 0, 0, 0, false, 0, false);
+                Collections.nCopies(replicaCount, new Replica(false, 0, 0, 0, List.of())),
+                0,
+                0,
+                0,
+                0,
+                0,
+                false,
+                0,
+                false);
         addState(initial, "start", 0, initial);
         boolean canFinish = false;
         while (!queue.isEmpty()) {
@@ -325,7 +376,7 @@ final class ReplicationModel {
                         mask,
                         storeVersion(state, mask).withProgress(mask, false, state.lossCount));
             }
-            if (isMinimalSave(state, mask)) {
+            if (((mask | state.earlyAckMask) & state.sourceMask) == 0 && isMinimalSave(state, mask)) {
                 addState(state, "save on mask", mask, storeVersion(state, mask).withProgress(0, true, state.lossCount));
             }
         }
@@ -377,7 +428,7 @@ final class ReplicationModel {
         for (ModelGap gap : replica.gaps) {
             // Reaching only replicas without the version is the worst case, and reaching all is the best.
             for (int reachedMask : new int[] {~holderMask | (1 << index), -1}) {
-                if (hasWaited(state, index, gap) && isGapClosed(state, index, gap, reachedMask)) {
+                if (hasWaited(state, gap) && isGapClosed(state, index, gap, reachedMask)) {
                     List<ModelGap> gaps = new ArrayList<>(replica.gaps);
                     gaps.remove(gap);
                     boolean holds = replica.holds
@@ -387,10 +438,23 @@ final class ReplicationModel {
                             state,
                             "catch up at replica",
                             index,
-                            state.withReplica(index, replica.withProgress(holds, replica.tableIndex, gaps)));
+                            state.withReplica(index, replica.withProgress(holds, replica.tableIndex, gaps))
+                                    .withSources(holds ? 0 : getMarkedMask(state, index, reachedMask)));
                 }
             }
         }
+    }
+
+    /**
+     * A replica catches up only once its lost acknowledgment is no longer prompt. The save is then a slow one, and leaves out the
+     * sources of the catch-up. Those of other catch-ups are left out too, which can only prevent saves.
+     */
+    private int getMarkedMask(State state, int index, int reachedMask) {
+        return hasBit(state.earlyAckMask, index)
+                        && rules.contains(Rule.CATCH_UP_AWAITS_LOST_ACKNOWLEDGMENTS)
+                        && rules.contains(Rule.SLOW_SAVE_COUNTS_NO_SOURCE_OF_A_CATCH_UP)
+                ? selectReplicas(peer -> peer != index && hasBit(reachedMask, peer))
+                : 0;
     }
 
     private void addRestartSteps(State counted, State source, int index) {
@@ -530,7 +594,7 @@ final class ReplicationModel {
         return !rules.contains(Rule.NEW_MEMBER_KEEPS_ITS_DISK_WHILE_IT_AWAITS_PUBLISHERS)
                 || IntStream.rangeClosed(1, state.newestTable)
                         .allMatch(table -> (groupMasks[table][index] & ~groupMasks[table - 1][index]) == 0
-                                || hasWaited(state, index, new ModelGap(0, table - 1, table, false)));
+                                || hasWaited(state, new ModelGap(0, table - 1, table, false)));
     }
 
     private State learnTable(State state, int index) {
@@ -550,12 +614,8 @@ final class ReplicationModel {
         return state.withReplica(index, replica.withProgress(replica.holds, table, gaps));
     }
 
-    private boolean hasWaited(State state, int index, ModelGap gap) {
-        if (hasBit(state.earlyAckMask, index)
-                && !state.replicas.get(index).holds
-                && rules.contains(Rule.CATCH_UP_AWAITS_LOST_ACKNOWLEDGMENTS)) {
-            return false;
-        }
+    private boolean hasWaited(State state, ModelGap gap) {
+
         return gap.firstSource == gap.tableIndex
                 || state.publisherTable >= gap.tableIndex
                 || !rules.contains(Rule.CATCH_UP_AWAITS_PUBLISHERS)

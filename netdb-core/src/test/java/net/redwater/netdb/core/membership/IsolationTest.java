@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
@@ -144,22 +145,38 @@ class IsolationTest {
     @Test
     void plainRouterBacksOffWhileMostRepliesAreTooLate() {
         MembershipCluster cluster = MembershipCluster.start(40, 1);
+
+        long queryCount = countQueriesInAMinute(cluster, PathDelay.MAX_MILLIS + 2700, PathDelay.MAX_MILLIS + 4500);
+
+        assertThat(queryCount / 60).isBetween(1L, 10L);
+    }
+
+    @Test
+    void plainRouterPollsAsUsualWhileAllRepliesAreSlow() {
+        MembershipCluster cluster = MembershipCluster.start(40, 1);
+
+        long queryCount = countQueriesInAMinute(cluster, 1700, 3500);
+
+        assertThat(queryCount).isBetween(10L, 20L);
+        assertThat(cluster.getRouter(40).isOperational()).isTrue();
+    }
+
+    private static long countQueriesInAMinute(MembershipCluster cluster, int minDelayMillis, int maxDelayMillis) {
         Endpoint endpoint = cluster.getRouter(40).getHost().getEndpoint();
         SplittableRandom random = new SplittableRandom(1);
         cluster.getNetwork()
-                .setDelayFunction(
-                        datagram -> datagram.destination().equals(endpoint) ? random.nextInt(1700, 3500) : 10);
+                .setDelayFunction(datagram ->
+                        datagram.destination().equals(endpoint) ? random.nextInt(minDelayMillis, maxDelayMillis) : 10);
         cluster.advanceTime(90_000);
 
         cluster.advanceTime(60_000);
 
         // Retransmissions repeat their query ID and cost no key agreement.
-        long queryCount = cluster.getNetwork().getCapturedDatagrams().stream()
+        return cluster.getNetwork().getCapturedDatagrams().stream()
                 .filter(datagram -> datagram.source().equals(endpoint))
                 .map(Datagram::getMessageId)
                 .distinct()
                 .count();
-        assertThat(queryCount / 60).isBetween(1L, 10L);
     }
 
     @Test

@@ -10,7 +10,6 @@ import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
-import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.RedundancyBudget;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
@@ -62,7 +61,7 @@ final class MembershipRouter {
                 cluster.getDefinition(),
                 identity,
                 getChannel(),
-                Admission.UNLIMITED,
+                exchange.getLoadControl(),
                 new RedundancyBudget(clock, 512, 16),
                 cluster.getCache());
         membership.addListener(() -> {

@@ -141,7 +141,7 @@ final class HostileFloodfill {
         if (mode == MisbehaviorMode.ACK_AND_DROP) {
             // The upload goes to one replica at a time, so taking it without flooding also delays the honest ones.
             request.requestUpload(upload -> {});
-            request.reply(new DirectoryReply.Stored().encode(), null);
+            request.reply(new DirectoryReply.Stored(false).encode(), null);
         } else if (mode == MisbehaviorMode.FORGE && RequestType.of(request.getPayload()) == RequestType.STORE) {
             request.reply(
                     new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(),

@@ -129,7 +129,7 @@ public final class RosterPoll {
         versions.forEach(tally::addRoster);
         startMonotonicMillis = context.getMonotonicMillis();
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;
-        clockStart = new ClockComparison.Start(context.clock());
+        clockStart = new ClockComparison.Start(context.clock(), context.admission());
     }
 
     public void start(PeerSample sample, Requirement requirement, int timeoutMillis) {

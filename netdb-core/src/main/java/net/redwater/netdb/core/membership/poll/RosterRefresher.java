@@ -20,7 +20,7 @@ public final class RosterRefresher {
     static final int NARROW_PEER_COUNT = 5;
     public static final int WIDE_PEER_COUNT = 15;
 
-    /** A poll and its retry fit in the maximum write lag. */
+    /** A poll and its retry fit in the maximum write lag. On a slow path polls start earlier, so that they end in time. */
     private static final long MIN_INTERVAL_MILLIS = 20_000;
 
     private static final long MAX_INTERVAL_MILLIS = 25_000;
@@ -256,6 +256,7 @@ public final class RosterRefresher {
                 local.getOrigin() == LocalRoster.Origin.POLL ? MIN_INTERVAL_MILLIS : MembershipContext.TIMEOUT_MILLIS;
         return result.startMonotonicMillis()
                 + context.environment().random().nextLong(minMillis, MAX_INTERVAL_MILLIS)
+                - context.admission().getTimeoutExtensionMillis()
                 - context.getMonotonicMillis();
     }
 }

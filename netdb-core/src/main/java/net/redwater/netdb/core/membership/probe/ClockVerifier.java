@@ -100,7 +100,7 @@ public final class ClockVerifier {
         PeerSample sample = drawPeers(Request.MAX_TARGETS);
         int peerCount = sample.peers().size();
         int awaitedCount = awaitsAll ? peerCount : peerCount - peerCount / 4;
-        ClockComparison.Start start = new ClockComparison.Start(clock);
+        ClockComparison.Start start = new ClockComparison.Start(clock, context.admission());
         prober.probePeers(
                 sample.peers(),
                 awaitedCount,

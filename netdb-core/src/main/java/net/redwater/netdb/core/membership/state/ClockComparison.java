@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.runtime.Clock;
 
 /**
@@ -30,10 +31,12 @@ public record ClockComparison(
     /** The local time at which a request was sent. */
     public static final class Start {
         private final Clock clock;
+        private final Admission admission;
         private final long startMillis;
         private final int revision;
 
-        public Start(Clock clock) {
+        public Start(Clock clock, Admission admission) {
+            this.admission = admission;
             this.clock = clock;
             startMillis = clock.getWallTimeMillis();
             revision = clock.getRevision();
@@ -44,7 +47,8 @@ public record ClockComparison(
                 PeerSample sample, Collection<? extends PeerTime> replies, boolean allAwaited) {
             long roundTripMillis = clock.getWallTimeMillis() - startMillis;
             // After a step, a suspend or a pause it is unknown when the peers read their clocks.
-            boolean comparable = clock.getRevision() == revision && roundTripMillis <= 2L * Request.MAX_TIMEOUT_MILLIS;
+            boolean comparable = clock.getRevision() == revision
+                    && roundTripMillis <= 2 * (Request.MAX_TIMEOUT_MILLIS + admission.getTimeoutExtensionMillis());
             List<PeerTime> times = comparable ? List.copyOf(replies) : List.of();
             int peerCount = sample.peers().size();
             return new ClockComparison(

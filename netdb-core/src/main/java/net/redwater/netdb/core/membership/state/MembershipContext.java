@@ -107,7 +107,9 @@ public record MembershipContext(
 
     /** Returns whether missing replies to a request sent at {@code sendMillis} may be this router's own fault (O4). */
     public boolean wasStalled(long sendMillis, int timeoutMillis) {
-        return getMonotonicMillis() - sendMillis > timeoutMillis + MAX_TIMER_LAG_MILLIS || admission.getPressure() >= 1;
+        return getMonotonicMillis() - sendMillis
+                        > timeoutMillis + 2 * admission.getTimeoutExtensionMillis() + MAX_TIMER_LAG_MILLIS
+                || admission.getPressure() >= 1;
     }
 
     /** Sends one payload to 1 to 32 {@code peers}, and responds once {@code replyCount} of them have replied. */

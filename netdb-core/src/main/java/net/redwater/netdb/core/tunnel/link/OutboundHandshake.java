@@ -44,7 +44,11 @@ public final class OutboundHandshake {
 
         table.setReceiver(request.linkId(), this::handleDatagram);
         environment.transport().send(request.linkId().peer(), request.encode());
-        timer = environment.scheduler().schedule(Link.INITIAL_ROUND_TRIP_MILLIS, this::retransmitRequest);
+        timer = environment
+                .scheduler()
+                .schedule(
+                        Link.INITIAL_ROUND_TRIP_MILLIS + table.loadControl.getTimeoutExtensionMillis(),
+                        this::retransmitRequest);
     }
 
     public Link establishLink(byte[] replyRecords, Link.Listener linkListener) {

@@ -154,7 +154,7 @@ final class RetransmissionQueue {
 
     /** The first sample, from the handshake, lacks the acknowledgment delay. */
     private long getTimeoutMillis() {
-        return roundTrip.getUpperBoundMillis()
+        return Math.max(roundTrip.getUpperBoundMillis(), table.loadControl.getTimeoutExtensionMillis())
                 + Link.ACKNOWLEDGMENT_DELAY_MILLIS
                 + table.environment.scheduler().estimateQueueingMillis(1)
                 + (long) table.loadControl.getQueueDelayMillis();

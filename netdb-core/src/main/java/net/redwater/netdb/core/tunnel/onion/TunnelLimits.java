@@ -4,8 +4,11 @@ package net.redwater.netdb.core.tunnel.onion;
 public final class TunnelLimits {
     public static final int RELAY_COUNT = 3;
 
-    /** How long the origin waits for a build reply. Relays keep an unconfirmed tunnel at least as long. */
+    /** How long the origin waits for a build reply, beyond its path delay. */
     public static final long BUILD_TIMEOUT_MILLIS = 5_000;
+
+    /** How long a relay waits for the previous hop to acknowledge the reply. An origin on a slower path can finish no call. */
+    public static final long VALIDATION_TIMEOUT_MILLIS = 10_000;
 
     /** A relay may drop a tunnel that has carried no cell from the origin for this long. */
     public static final long IDLE_TIMEOUT_MILLIS = 90_000;

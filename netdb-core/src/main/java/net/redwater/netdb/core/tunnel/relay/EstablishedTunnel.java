@@ -46,7 +46,7 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
     @Override
     public final long getExpiryMillis() {
         if (!isPreviousHopValidated()) {
-            return startMillis + TunnelLimits.BUILD_TIMEOUT_MILLIS;
+            return startMillis + TunnelLimits.VALIDATION_TIMEOUT_MILLIS;
         }
         return Math.min(
                 startMillis + TunnelLimits.MAX_LIFETIME_MILLIS,
