@@ -27,6 +27,7 @@ public final class Exchange {
     private final FanOutDispatcher dispatcher;
     private final QueryServer server;
     private final LongSupplier networkTimeMillis;
+    private final ReplayGuard replayGuard;
     private final long ownPosition;
     private final RequestSealer floodfillSealer;
 
@@ -75,9 +76,13 @@ public final class Exchange {
         ownPosition = identity.key().getPosition();
         floodfillSealer = RequestSealer.createDirect(environment, prologue, identity.encryptionKeyPair());
         dispatcher = new FanOutDispatcher(environment, loadControl);
-        ReplayGuard replayGuard =
-                new ReplayGuard(environment.clock(), networkTimeMillis, parameters.maxClockSkewMillis());
+        replayGuard = new ReplayGuard(environment.clock(), networkTimeMillis, parameters.maxClockSkewMillis());
         server = new QueryServer(environment, loadControl, prologue, identity.encryptionKeyPair(), replayGuard);
+    }
+
+    /** Declares that this identity has never run. Otherwise queries that are dated before this process are refused as replays. */
+    public void recordFirstStart() {
+        replayGuard.recordFirstStart();
     }
 
     public LoadControl getLoadControl() {

@@ -33,7 +33,7 @@ final class ReplayGuard {
     private final Clock clock;
     private final LongSupplier networkTimeMillis;
     private final long maxClockSkewMillis;
-    private final long startMillis;
+    private long startMillis;
 
     /** Oldest first. Only the newest is added to. */
     private final Deque<BloomFilter> filters = new ArrayDeque<>(0);
@@ -81,6 +81,11 @@ final class ReplayGuard {
         this.networkTimeMillis = networkTimeMillis;
         this.maxClockSkewMillis = maxClockSkewMillis;
         startMillis = clock.getMonotonicMillis();
+    }
+
+    /** Declares that no earlier process had this identity, so that no query has been answered before. */
+    void recordFirstStart() {
+        startMillis = Long.MIN_VALUE / 2;
     }
 
     /** A query that is older than this process may have been answered by the previous one, whose filters are lost. */

@@ -144,7 +144,9 @@ public final class RouterNode {
      */
     public void start(boolean isFirstStart) {
         tunnelManager.start();
-        if (!isFirstStart) {
+        if (isFirstStart) {
+            exchange.recordFirstStart();
+        } else {
             membership.recordRestart();
         }
         membership.start();

@@ -65,6 +65,16 @@ class ReplayTest {
     }
 
     @Test
+    void firstProcessOfAFloodfillAnswersAQueryThatIsDatedBeforeItsStartOnce() {
+        network.restartFloodfill(0);
+        network.floodfills.get(0).exchange().recordFirstStart();
+        countQueries();
+
+        assertThat(isAnswered(plan)).isTrue();
+        assertThat(isAnswered(plan)).isFalse();
+    }
+
+    @Test
     void relayCannotChangeTheTimeOrTheExpiryOfAQuery() {
         QueryDatagram query = plan.createQuery(0, 1, 0, AddressTokens.NONE, null);
         for (int bit = 0; bit < Long.SIZE; bit++) {

@@ -24,6 +24,19 @@ class DepartureTest {
                 .containsExactly(founderCount, founderCount - 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, 50_000, -3_600_000})
+    void stepOfAllClocksNeitherShortensNorSuspendsTheRemovalDelay(long stepMillis) {
+        MembershipCluster cluster = MembershipCluster.start(8, 0);
+        cluster.getRouter(1).crash();
+        cluster.advanceTime(20_000);
+
+        cluster.getRunningRouters().forEach(router -> router.getHost().setClockOffsetMillis(stepMillis));
+
+        assertTableSizeThroughout(cluster, 40_000, 8);
+        cluster.waitForAgreement(7, 45_000);
+    }
+
     @Test
     void floodfillThatOptsOutIsRemoved() {
         MembershipCluster cluster = MembershipCluster.start(5, 0);

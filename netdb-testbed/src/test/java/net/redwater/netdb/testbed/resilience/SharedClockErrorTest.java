@@ -170,6 +170,21 @@ class SharedClockErrorTest {
         assertThat(reader.getNode().getClock().isVerified()).isFalse();
     }
 
+    /** 12 of 26 are often 8 of the 15 that a poll asks. */
+    @Test
+    void minorityThatRestartsOnAWrongTimeDoesNotVerifyItByASample() {
+        SimulatedNetwork largeNetwork =
+                SimulatedNetwork.builder().floodfillCount(26).start();
+        List<SimulatedRouter> wrong = largeNetwork.getRouters().subList(0, 12);
+        largeNetwork.getRouters().subList(12, 26).forEach(floodfill -> floodfill.setPaused(true));
+        wrong.forEach(SimulatedRouter::crash);
+        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(HOUR_MILLIS));
+        wrong.forEach(SimulatedRouter::start);
+        largeNetwork.advanceTime(MINUTE_MILLIS);
+
+        assertThat(wrong).noneMatch(floodfill -> floodfill.getNode().getClock().isVerified());
+    }
+
     @Test
     void resumedReaderIsVerifiedByOverAThirdOfTheFloodfills() {
         reader.setSystemSuspended(true);

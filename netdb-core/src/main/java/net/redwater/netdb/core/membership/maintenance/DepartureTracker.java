@@ -89,10 +89,17 @@ final class DepartureTracker {
     /** The members whose latest reply was indirect. Their silence is no news, so it is not gossiped. */
     private final Set<Long> unlinkedPositions = new HashSet<>();
 
+    /** The slot clock minus the running time, at the latest tick. */
+    private long slotClockOriginMillis;
+
+    /** The slot that follows the latest jump of the slot clock by the removal delay. Earlier ones are of the former time. */
+    private long minRemovalSlotMillis = Long.MIN_VALUE;
+
     DepartureTracker(MembershipContext context, LocalRoster local, Prober prober) {
         this.context = context;
         this.local = local;
         this.prober = prober;
+        slotClockOriginMillis = getSlotClockOriginMillis();
     }
 
     void handleHeartbeat(long position, Prober.Result result) {
@@ -122,7 +129,8 @@ final class DepartureTracker {
         }
         Suspect suspect = suspects.get(report.position());
         if (suspect != null) {
-            suspect.removalSlotMillis = Math.min(suspect.removalSlotMillis, report.removalMillis());
+            suspect.removalSlotMillis =
+                    Math.min(suspect.removalSlotMillis, Math.max(minRemovalSlotMillis, report.removalMillis()));
             suspect.corroborated |= report.corroborated() && !isUnlinked(report.position());
         }
     }
@@ -136,6 +144,7 @@ final class DepartureTracker {
 
     /** Sends the probes that are due. The final probes are sent only if {@code removalAllowed}. */
     void probeSuspects(boolean removalAllowed) {
+        restartDelaysAfterClockJump();
         long nowMillis = context.getMonotonicMillis();
         suspects.values()
                 .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
@@ -265,6 +274,20 @@ final class DepartureTracker {
     /** Returns the members that have failed several probes in a row. */
     List<Member> getSilentMembers() {
         return findMembers(suspect -> true);
+    }
+
+    /** The time by which the slot clock jumps is no silence, even if it passes for a suspend: nothing was probed in it (R8). */
+    private void restartDelaysAfterClockJump() {
+        long originMillis = getSlotClockOriginMillis();
+        if (Math.abs(originMillis - slotClockOriginMillis) > SlotSchedule.SLOT_MILLIS) {
+            minRemovalSlotMillis = getRemovalSlotMillis(0);
+            suspects.values().forEach(suspect -> suspect.removalSlotMillis = minRemovalSlotMillis);
+        }
+        slotClockOriginMillis = originMillis;
+    }
+
+    private long getSlotClockOriginMillis() {
+        return context.getSlotClockMillis() - context.clock().getRunningMillis();
     }
 
     private long getProbeIntervalMillis(Suspect suspect) {

@@ -79,11 +79,16 @@ public final class ClockVerifier {
         }
     }
 
-    /** The replicas check a reader's time. Nothing else checks a replica's, so a few seeds must not verify it. */
+    /**
+     * The replicas check a reader's time. Nothing else checks a replica's, so a few seeds must not verify it. Others rely on its
+     * word, so it takes a time for which its peers do not vouch only from the largest sample.
+     */
     private boolean isSampleSufficient(ClockComparison comparison) {
+        int minPeerCount =
+                comparison.isVouchedFor(0, getMaxSkewMillis()) ? MIN_REPLICA_PEER_COUNT : Request.MAX_TARGETS;
         return !local.isRestartedMember()
                 || comparison.peerCount()
-                        >= Math.min(MIN_REPLICA_PEER_COUNT, local.getRoster().size() - 1);
+                        >= Math.min(minPeerCount, local.getRoster().size() - 1);
     }
 
     private void startProbing() {

@@ -82,8 +82,13 @@ public record ClockComparison(
         long toleranceMillis = getToleranceMillis(maxSkewMillis);
         long agreeingCount = countAgreeing(offsetsMillis, adjustmentMillis, toleranceMillis);
         return isDecisive(adjustmentMillis, toleranceMillis)
-                || (2 * agreeingCount > peerCount - silentCount
-                        && 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, toleranceMillis) > peerCount);
+                || (2 * agreeingCount > peerCount - silentCount && isVouchedFor(adjustmentMillis, maxSkewMillis));
+    }
+
+    /** Returns whether over a third of the peers agree with the wall time plus {@code adjustmentMillis}, by verified clocks. */
+    public boolean isVouchedFor(long adjustmentMillis, long maxSkewMillis) {
+        return 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, getToleranceMillis(maxSkewMillis))
+                > peerCount;
     }
 
     /** Returns whether most replies disagree with the wall time plus {@code adjustmentMillis}. */
