@@ -140,8 +140,9 @@ final class AnswerChecker {
                 .filter(router -> router.isListedAt(rollback.fromMicros()))
                 .toList();
         long observerCount = table.stream()
-                .filter(floodfill -> !floodfill.isFaulty(
-                        rollback.fromMicros(), rollback.untilMicros() + FaultInterval.RECOVERY_MICROS))
+                .filter(floodfill -> !floodfill.hasFault(fault -> !fault.kind().isClockSideEffect()
+                        && fault.overlaps(
+                                rollback.fromMicros(), rollback.untilMicros() + FaultInterval.RECOVERY_MICROS)))
                 .count();
         return 3 * observerCount >= table.size();
     }

@@ -52,6 +52,7 @@ final class AvailabilityChecker {
                         clocks.getExpiryMillis(publish) + clocks.maxErrorMillis());
         boolean overloaded = overload.excusesPublish(publish, replicaSets);
         boolean promised = !overloaded
+                && !truth.isFormerEpochEarlier(publish)
                 && isRouterOperational(publish)
                 && replicaSets.stream().allMatch(replicas -> canSave(replicas, publish));
         findings.addOperation(

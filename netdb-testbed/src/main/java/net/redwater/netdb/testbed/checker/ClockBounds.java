@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param usualErrorMillis how far a clock without a step can be from true time
  * @param maxErrorMillis how far a clock can be from true time and yet be within the tolerated skew of another clock
  * @param serviceLifetimeMillis how long a service's record lives
+ * @param maxRetentionMillis how long a replica keeps any record
  */
-record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifetimeMillis) {
+record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifetimeMillis, long maxRetentionMillis) {
     /**
      * Returns the latest expiry for which {@code lookup} may report no record. That is the reader's clock, but at most the
      * tolerated error ahead of true time. A reader whose clock has stepped back may go by the clocks of its peers.

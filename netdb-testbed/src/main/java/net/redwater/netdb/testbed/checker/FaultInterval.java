@@ -3,8 +3,15 @@ package net.redwater.netdb.testbed.checker;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** A period in which a router is faulty. {@code untilMicros} is {@link #NEVER} if the fault is not undone. */
-record FaultInterval(Kind kind, long fromMicros, long untilMicros, String description) {
+/**
+ * A period in which a router is faulty. {@code untilMicros} is {@link #NEVER} if the fault is not undone. {@code clockStepMillis} is
+ * the size of the clock step that causes it, or 0.
+ */
+record FaultInterval(Kind kind, long fromMicros, long untilMicros, String description, long clockStepMillis) {
+    FaultInterval(Kind kind, long fromMicros, long untilMicros, String description) {
+        this(kind, fromMicros, untilMicros, description, 0);
+    }
+
     /** Later than any run, and far enough from overflow to add durations to. */
     static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -25,6 +32,10 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
         PAUSED,
         /** Running with a clock that may differ from another by more than the network tolerates. */
         WRONG_CLOCK,
+        /** An instant at which its clock advances with those of many floodfills. A suspend of them all looks the same. */
+        APPARENT_SUSPEND,
+        /** Restarted so recently that it takes queries which are dated by a slower clock for replays (R13). */
+        REPLAY_WINDOW,
         /** Running on a host that is too slow or lacks links. */
         IMPAIRED,
         /** Outside the main component of a partitioned network. */
@@ -36,6 +47,11 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
 
         boolean isHostile() {
             return this == HOSTILE || this == DISCARDING;
+        }
+
+        /** Returns whether this excuses only failed operations, and no answer. */
+        boolean isClockSideEffect() {
+            return this == APPARENT_SUSPEND || this == REPLAY_WINDOW;
         }
 
         boolean isCrash() {

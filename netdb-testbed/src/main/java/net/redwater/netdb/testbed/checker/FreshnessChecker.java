@@ -34,6 +34,7 @@ final class FreshnessChecker {
         LookupPrecondition precondition = new LookupPrecondition(truth, lookup, allowanceMicros);
         Operation requiredSave = key.retainIfLive(precondition.findRequiredSave(key), lookup, truth);
         boolean excused = overloaded
+                || truth.isFormerEpochLater(lookup)
                 || (lookup.outcome().isFailure()
                         && lookup.outcome() != Outcome.REJECTED
                         && key.isNewestVersionFutureDated(lookup, truth));

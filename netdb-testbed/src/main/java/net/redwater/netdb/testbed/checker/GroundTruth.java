@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.PublishHistory;
@@ -68,9 +69,44 @@ final class GroundTruth {
     boolean sharesMajorityClockError(Operation operation) {
         long startMicros = operation.startMicros();
         long endMicros = operation.endMicros();
-        if (!getRouter(operation.routerIndex()).hasWrongClock(startMicros, endMicros)) {
-            return false;
-        }
+        return getRouter(operation.routerIndex()).hasWrongClock(startMicros, endMicros)
+                && hasMajorityClockError(startMicros, endMicros);
+    }
+
+    /** Returns whether the reader must refuse {@code lookup}, because it started on a time by which the key is in a later epoch. */
+    boolean isFormerEpochLater(Operation lookup) {
+        return hasStartedInOtherEpoch(lookup, 1);
+    }
+
+    /** Returns whether the publisher must refuse {@code publish}, because it started on a time by which the key is in an earlier epoch. */
+    boolean isFormerEpochEarlier(Operation publish) {
+        return hasStartedInOtherEpoch(publish, -1);
+    }
+
+    /**
+     * A router that starts on a wrong time, which half of the floodfills share, cannot tell its correction from a step of theirs.
+     * For one retention it must allow for the former time. {@code stepSign} is the sign of that time's error.
+     */
+    private boolean hasStartedInOtherEpoch(Operation operation, int stepSign) {
+        RouterTimeline router = getRouter(operation.routerIndex());
+        long processStartMicros = router.faults().stream()
+                .filter(fault -> fault.kind().isCrash() && fault.untilMicros() <= operation.startMicros())
+                .mapToLong(FaultInterval::untilMicros)
+                .max()
+                .orElseGet(() -> topology.joinMicros().applyAsLong(router.index()));
+        long wallMillis = operation.getStartWallTimeMillis();
+        return operation.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
+                && router.hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                        && fault.fromMicros() <= processStartMicros
+                        && processStartMicros < fault.untilMicros()
+                        && operation.startMicros() < fault.untilMicros() + clockBounds.maxRetentionMillis() * 1000
+                        && Long.signum(fault.clockStepMillis()) == stepSign
+                        && keySpace.getEpoch(operation.key(), wallMillis + fault.clockStepMillis())
+                                != keySpace.getEpoch(operation.key(), wallMillis)
+                        && hasMajorityClockError(processStartMicros, fault.untilMicros()));
+    }
+
+    private boolean hasMajorityClockError(long startMicros, long endMicros) {
         List<RouterTimeline> table = getRouters().stream()
                 .filter(router -> router.isListedAt(startMicros))
                 .toList();

@@ -102,9 +102,10 @@ public final class HistoryChecker {
         answers.checkLookup(lookup, key);
         boolean overloaded = overload.excusesLookup(lookup, () -> key.getReplicaSets(lookup));
         // Promise 2 forbids any answer to a reader that has seen a version which the replicas have lost since.
-        Operation acceptedPublish =
-                lookup.outcome() == Outcome.UNAVAILABLE ? integrity.findAcceptedPublish(lookup, key) : null;
-        boolean acceptedVersionLost = acceptedPublish != null && answers.isSaveLost(lookup, acceptedPublish, key);
+        boolean acceptedVersionLost = (lookup.outcome() == Outcome.UNAVAILABLE || lookup.outcome() == Outcome.BUSY)
+                && integrity
+                        .streamAcceptedPublishes(lookup, key)
+                        .anyMatch(publish -> answers.isSaveLost(lookup, publish, key));
         statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded, acceptedVersionLost));
     }
 

@@ -2,6 +2,8 @@ package net.redwater.netdb.testbed.checker;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
@@ -26,6 +28,9 @@ final class IntegrityChecker {
     private final FindingWriter findings;
     private final Map<KeyId, Operation> newestAnswers = new HashMap<>();
 
+    /** The latest lookups that a wrong system clock may have failed after the reader had accepted their record. */
+    private final Map<KeyId, Operation> withheldLookups = new HashMap<>();
+
     /** {@code publishesMayBeLost} is true if a crash can take the end of a publisher's history with it. */
     IntegrityChecker(GroundTruth truth, PartialReport report, int routerIndex, boolean publishesMayBeLost) {
         this.truth = truth;
@@ -37,6 +42,10 @@ final class IntegrityChecker {
 
     void checkLookup(Operation lookup, KeyHistory key) {
         if (!lookup.isFound() && lookup.outcome() != Outcome.LAST_KNOWN) {
+            if (lookup.outcome() == Outcome.UNAVAILABLE
+                    && reader.hasWrongClock(lookup.startMicros(), lookup.endMicros())) {
+                withheldLookups.put(lookup.key(), lookup);
+            }
             return;
         }
         report.incrementCount(CheckCount.PROMISE_2_RECORDS);
@@ -52,13 +61,16 @@ final class IntegrityChecker {
         }
     }
 
-    /** Returns the publish of the newest version that the reader has accepted for the key of {@code lookup}, or null. */
-    @Nullable
-    Operation findAcceptedPublish(Operation lookup, KeyHistory key) {
-        Operation previous = newestAnswers.get(lookup.key());
-        return previous == null || reader.losesDisk(previous.endMicros(), lookup.endMicros())
-                ? null
-                : key.findPublish(previous.version());
+    /** Returns the publishes that may be the newest that the reader has accepted for the key of {@code lookup}. */
+    Stream<Operation> streamAcceptedPublishes(Operation lookup, KeyHistory key) {
+        return Stream.of(newestAnswers.get(lookup.key()), withheldLookups.get(lookup.key()))
+                .filter(previous -> previous != null
+                        && !previous.equals(lookup)
+                        && !reader.losesDisk(previous.endMicros(), lookup.endMicros()))
+                .map(previous -> previous.outcome() == Outcome.UNAVAILABLE
+                        ? key.findNewestSave(previous.endMicros())
+                        : key.findPublish(previous.version()))
+                .filter(Objects::nonNull);
     }
 
     private @Nullable String findProblem(Operation lookup, KeyHistory key, @Nullable Operation publish) {

@@ -69,7 +69,10 @@ final class LookupPrecondition {
                 && !(reader.isImpaired()
                         && (refused || lookup.endMicros() - lookup.scheduledMicros() > Operation.DEADLINE_MICROS))
                 && (!refused
-                        || (!reader.hasWrongClock(startMicros, endMicros) && isTablePossible() && isTunnelPossible()));
+                        || (!reader.hasWrongClock(startMicros, endMicros)
+                                && !reader.seemsSuspended(startMicros, endMicros)
+                                && isTablePossible()
+                                && isTunnelPossible()));
     }
 
     boolean holdsForReplicas(ReplicaSet replicas, Operation save) {
@@ -127,6 +130,7 @@ final class LookupPrecondition {
         long lookbackMicros = router.isFloodfill() ? MAX_OUTAGE_MICROS : MAX_POLL_AGE_MICROS;
         return isolationMicros != FaultInterval.NEVER
                 && (router.isStopped(isolationMicros, endMicros)
+                        || router.seemsSuspended(isolationMicros, endMicros)
                         || router.isDisconnected(isolationMicros - lookbackMicros, isolationMicros - 1)
                         || truth.getTopology().joinMicros().applyAsLong(router.index()) > isolationMicros);
     }

@@ -23,10 +23,12 @@ final class PlanTranslator {
     private final Plan plan;
     private final long measuredStartMicros;
     private final List<Group> cutOffGroups;
+    private final ClockFaultTranslator clockFaults;
 
     PlanTranslator(Plan plan, long measuredStartMicros) {
         this.plan = plan;
         this.measuredStartMicros = measuredStartMicros;
+        clockFaults = new ClockFaultTranslator(plan, this::toPeriod);
         BitSet floodfillIndexes = new BitSet();
         plan.getRouters()
                 .forEach(router -> floodfillIndexes.set(
@@ -60,7 +62,8 @@ final class PlanTranslator {
         return new ClockBounds(
                 network.clockSkewMillis(),
                 network.maxClockSkewMillis() + network.clockSkewMillis(),
-                plan.getScenario().load().getServiceLifetimeMillis());
+                plan.getScenario().load().getServiceLifetimeMillis(),
+                plan.getNetwork().parameters().getMaxRetentionMillis());
     }
 
     OfferedLoad createOfferedLoad() {
@@ -156,14 +159,7 @@ final class PlanTranslator {
                             "crashed with disk " + fault.disk()));
                 case PAUSE -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "paused"));
                 case SUSPEND -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "suspended"));
-                case CLOCK_STEP -> {
-                    if (exceedsMaxSkew(fault)) {
-                        faults.add(createFault(
-                                FaultInterval.Kind.WRONG_CLOCK,
-                                fault.interval(),
-                                "clock stepped by " + fault.clockStepMillis() + " ms"));
-                    }
-                }
+                case CLOCK_STEP -> faults.addAll(clockFaults.translateStep(fault));
                 case HOSTILE_FLOODFILL ->
                     faults.add(createFault(
                             fault.mode() == MisbehaviorMode.ACK_AND_DROP || fault.mode() == MisbehaviorMode.MIXED
@@ -174,6 +170,7 @@ final class PlanTranslator {
                 case PARTITION, HOSTILE_RELAY -> {}
             }
         }
+        faults.addAll(clockFaults.findReplayWindows(routerIndex));
         for (Group group : cutOffGroups) {
             if (group.memberIndexes().get(routerIndex)) {
                 faults.add(createFault(FaultInterval.Kind.CUT_OFF, group.interval(), "cut off"));
@@ -181,17 +178,6 @@ final class PlanTranslator {
         }
         faults.sort(Comparator.comparingLong(FaultInterval::fromMicros));
         return List.copyOf(faults);
-    }
-
-    /** Returns whether {@code step}, with the router's steps that overlap it, can take its clock beyond the tolerated skew. */
-    private boolean exceedsMaxSkew(Fault step) {
-        long totalMillis = plan.getFaults(step.routerIndex()).stream()
-                .filter(other -> other.interval().contains(step.interval().fromMillis())
-                        || step.interval().contains(other.interval().fromMillis()))
-                .mapToLong(other -> Math.abs(other.clockStepMillis()))
-                .sum();
-        NetworkSettings network = plan.getScenario().network();
-        return totalMillis + 2 * network.clockSkewMillis() > network.maxClockSkewMillis();
     }
 
     private FaultInterval createFault(FaultInterval.Kind kind, Interval interval, String description) {

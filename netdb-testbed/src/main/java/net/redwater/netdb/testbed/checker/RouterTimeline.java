@@ -58,7 +58,9 @@ record RouterTimeline(
 
     /** Returns whether it is down, paused or cut off in the range, or has a wrong clock or an impaired host. */
     boolean isDisconnected(long startMicros, long endMicros) {
-        return hasFault(fault -> !fault.kind().isHostile() && fault.overlaps(startMicros, endMicros));
+        return hasFault(fault -> !fault.kind().isHostile()
+                && fault.kind() != FaultInterval.Kind.REPLAY_WINDOW
+                && fault.overlaps(startMicros, endMicros));
     }
 
     boolean isHostile(long startMicros, long endMicros) {
@@ -68,6 +70,11 @@ record RouterTimeline(
     boolean hasWrongClock(long startMicros, long endMicros) {
         return hasFault(
                 fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK && fault.overlaps(startMicros, endMicros));
+    }
+
+    boolean seemsSuspended(long startMicros, long endMicros) {
+        return hasFault(
+                fault -> fault.kind() == FaultInterval.Kind.APPARENT_SUSPEND && fault.overlaps(startMicros, endMicros));
     }
 
     boolean isImpaired() {

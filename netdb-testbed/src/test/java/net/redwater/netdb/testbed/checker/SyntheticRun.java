@@ -82,6 +82,19 @@ final class SyntheticRun {
         }
     }
 
+    void addClockStep(long stepSeconds, double fromSecond, double untilSecond, int... routerIndexes) {
+        for (int index : routerIndexes) {
+            routers.get(index)
+                    .faults()
+                    .add(new FaultInterval(
+                            FaultInterval.Kind.WRONG_CLOCK,
+                            toMicros(fromSecond),
+                            toMicros(untilSecond),
+                            "step",
+                            stepSeconds * 1000));
+        }
+    }
+
     /** Separates {@code cutOffIndexes} from the other routers, which count as the main component. */
     void addPartition(double fromSecond, double untilSecond, int... cutOffIndexes) {
         BitSet memberIndexes = new BitSet();
@@ -247,7 +260,7 @@ final class SyntheticRun {
                                 new Topology(partitions, routerIndex -> joinMicros[routerIndex], routerIndex -> false),
                                 new AdmissionDelay(0, 0),
                                 KEY_SPACE,
-                                new ClockBounds(0, 60_000, 660_000),
+                                new ClockBounds(0, 60_000, 660_000, 200_000),
                                 host.getPublishes()),
                         new OfferedLoad(
                                 new Period(toMicros(0), toMicros(1000)),

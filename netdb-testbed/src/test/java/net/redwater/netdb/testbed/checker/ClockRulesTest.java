@@ -1,0 +1,139 @@
+package net.redwater.netdb.testbed.checker;
+
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.APPARENT_SUSPEND;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.CRASHED;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.DISK_LOSS;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.REPLAY_WINDOW;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.WRONG_CLOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The failures that clock steps excuse, on both sides of each boundary. Keys rotate at 500 s, and the retention is 200 s. */
+class ClockRulesTest {
+    private static final OperationResult UNAVAILABLE = new OperationResult.Unavailable("timeout");
+
+    private final SyntheticRun run = new SyntheticRun();
+
+    @ParameterizedTest
+    @CsvSource({
+        "12, 900, 20, 100, 0",
+        "11, 900, 20, 100, 1",
+        "12, 399, 20, 100, 1",
+        "12, 900, 9, 100, 1",
+        "12, 900, 31, 100, 1",
+        "12, 900, 20, 231, 1"
+    })
+    void excusesAReaderThatStartedInALaterEpochWithHalfOfTheFloodfills(
+            int steppedCount, long stepSeconds, int restartSecond, int lookupSecond, int expectedViolationCount) {
+        run.addClockStep(stepSeconds, 10, 30, IntStream.range(0, steppedCount).toArray());
+        run.addClockStep(stepSeconds, 10, 30, SyntheticRun.READER);
+        run.addFault(CRASHED, restartSecond - 1, restartSecond, SyntheticRun.READER);
+        run.addLookup(KeyId.ofMissing(0), lookupSecond, lookupSecond + 1, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-101, 0", "-99, 1", "900, 1"})
+    void excusesAPublisherThatStartedInAnEarlierEpoch(long stepSeconds, int expectedViolationCount) {
+        run.addClockStep(
+                stepSeconds,
+                510,
+                530,
+                IntStream.rangeClosed(0, SyntheticRun.PUBLISHER).toArray());
+        run.addFault(CRASHED, 519, 520, SyntheticRun.PUBLISHER);
+        run.addPublish(600, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isEqualTo(expectedViolationCount);
+    }
+
+    @Test
+    void apparentSuspendExcusesFailuresForFiveSecondsAndNoAnswer() {
+        run.addSave(1, true);
+        run.addFault(
+                APPARENT_SUSPEND,
+                10,
+                10,
+                IntStream.rangeClosed(0, SyntheticRun.READER).toArray());
+        run.addLookup(11, new OperationResult.NotFound(true));
+        run.addLookup(14, UNAVAILABLE);
+        run.addLookup(15, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isOne();
+        assertThat(run.countFindings(FindingKind.WRONG_ANSWER)).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11, 0", "1, 1"})
+    void excusesAReaderWhoseWrongClockWithheldAVersionThatIsLostSince(int withheldSecond, int expectedViolationCount) {
+        run.addFault(WRONG_CLOCK, 0, 15, SyntheticRun.READER);
+        run.addSave(5, true);
+        run.addLookup(withheldSecond, UNAVAILABLE);
+        run.addFault(DISK_LOSS, 20, 21, IntStream.range(0, 8).toArray());
+        run.addLookup(50, UNAVAILABLE);
+        run.addLookup(60, new OperationResult.Busy(100));
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(2L * expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, forward, 10", "4, backward, 30"})
+    void toleratedAdvanceOfAThirdOfTheFloodfillsIsAnApparentSuspend(
+            int steppedCount, String direction, long expectedSecond) {
+        assertThat(translateFaults("10m", formatStep(steppedCount, direction), APPARENT_SUSPEND))
+                .hasSize(steppedCount)
+                .containsOnly(Period.at(expectedSecond * 1_000_000));
+        assertThat(translateFaults("10m", formatStep(steppedCount - 1, direction), APPARENT_SUSPEND))
+                .isEmpty();
+    }
+
+    @Test
+    void restartDuringASharedToleratedStepHasAReplayWindowOfItsSize() {
+        String crash = ", { at = '19s', kind = 'crash', duration = '1s', role = 'floodfill', count = 1 }";
+
+        assertThat(translateFaults("10m", formatStep(4, "backward") + crash, REPLAY_WINDOW))
+                .containsExactly(new Period(20_000_000, 70_000_000));
+        assertThat(translateFaults("10m", formatStep(3, "backward") + crash, REPLAY_WINDOW))
+                .isEmpty();
+    }
+
+    /** A record lives for 1.1 republish intervals. */
+    @Test
+    void stepThatCanExpireARecordDuringItsPublishIsAWrongClock() {
+        assertThat(translateFaults("54s", formatStep(1, "forward"), WRONG_CLOCK))
+                .hasSize(1);
+        assertThat(translateFaults("55s", formatStep(1, "forward"), WRONG_CLOCK))
+                .isEmpty();
+    }
+
+    private static String formatStep(int steppedCount, String direction) {
+        return "{ at = '10s', kind = 'clock_step', duration = '20s', role = 'floodfill', count = %d, %s = '50s' }"
+                .formatted(steppedCount, direction);
+    }
+
+    private static List<Period> translateFaults(String republishInterval, String events, FaultInterval.Kind kind) {
+        String scenario = """
+                duration = "2m"
+                event = [%s]
+                network = { routers = 30, floodfills = 12, services = 2, clock_skew = "0s" }
+                load = { lookups_per_second = 10, republish_interval = "%s" }
+                """.formatted(events, republishInterval);
+        Plan plan = Plan.createWithoutEndpoints(ScenarioFile.parse("test", scenario), List.of());
+        return new PlanTranslator(plan, 0)
+                .createTimelines(routerIndex -> false).stream()
+                        .flatMap(router -> router.faults().stream())
+                        .filter(fault -> fault.kind() == kind)
+                        .map(fault -> new Period(fault.fromMicros(), fault.untilMicros()))
+                        .toList();
+    }
+}
