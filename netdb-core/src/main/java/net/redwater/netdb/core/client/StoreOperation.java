@@ -13,6 +13,7 @@ import net.redwater.netdb.core.directory.StoreQuery.Delivery;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.AttemptQueue;
+import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
@@ -112,9 +113,13 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 || getGroups().senior().stream().anyMatch(replies::isBusy);
         boolean uploadToAll = responseCount > 0 && !refused;
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
+        // On a slow path no confirmation is prompt, however early the last relay responds.
+        long maxTimeoutMillis = context.admission().getPathDelayMillis() >= PathDelay.SIGNIFICANT_MILLIS
+                ? Request.MAX_TIMEOUT_MILLIS
+                : StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis;
         long timeoutMillis = Math.max(
                 attempt.index() == 0 || refused ? FLOOD_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
-                Math.min(roundTripMillis, StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis));
+                Math.min(roundTripMillis, maxTimeoutMillis));
         return new Request(
                 uploadToAll
                         ? Request.Target.createAll(targets, encodeQuery(Delivery.UPLOAD_ONLY))

@@ -270,8 +270,10 @@ public final class RouterNode {
         }
         Endpoint unreachable = membership.findUnreachableEndpoint();
         if (unreachable != null) {
-            problems.add("Floodfills get no answer from " + unreachable
-                    + ", so they do not list this router there. Check udp_advertise and the firewall.");
+            problems.add("Floodfills get no answer from " + unreachable + ", so they do not list this router there. "
+                    + (latency == null
+                            ? "Check udp_advertise and the firewall."
+                            : "The likely cause is that " + latency + "."));
         }
         if (clientFactory.isVersionMemoryFull()) {
             problems.add(

@@ -23,8 +23,8 @@ public final class PathDelay {
     /** Polls are more frequent, so a router without a reply in this time is cut off. */
     private static final long RETENTION_MILLIS = 45_000;
 
-    /** From this delay on, a call has no time to replace a tunnel and repeat an attempt. */
-    private static final long SIGNIFICANT_MILLIS = 2_000;
+    /** From this delay on, a publish may not fit into a call if the links between other routers have it too. */
+    public static final long SIGNIFICANT_MILLIS = 1_000;
 
     /** With this delay, the relays and floodfills have too little of a call's time left. */
     private static final long UNUSABLE_MILLIS = 8_500;

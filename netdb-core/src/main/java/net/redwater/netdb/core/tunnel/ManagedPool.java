@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.overload.DecayingSum;
+import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.overload.RedundancyBudget;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -41,8 +42,8 @@ final class ManagedPool implements TunnelPool {
 
     private static final long REFUSED_BUILD_WINDOW_MILLIS = 20_000;
 
-    /** On a slower path, a build, a publish's lookup and its store do not fit into one call. */
-    private static final long MAX_ON_DEMAND_DELAY_MILLIS = 2_500;
+    /** If builds take longer, a build, a publish's lookup and its store do not fit into one call. */
+    private static final long MAX_ON_DEMAND_BUILD_MILLIS = 2_800;
 
     private final OriginContext context;
     private final PoolKind kind;
@@ -110,7 +111,10 @@ final class ManagedPool implements TunnelPool {
     }
 
     PoolKind getKind() {
-        return kind == PoolKind.SERVICE && context.getExtensionMillis() > MAX_ON_DEMAND_DELAY_MILLIS
+        long extensionMillis = context.getExtensionMillis();
+        return kind == PoolKind.SERVICE
+                        && extensionMillis >= PathDelay.SIGNIFICANT_MILLIS
+                        && extensionMillis + context.statistics().getMeanBuildMillis() > MAX_ON_DEMAND_BUILD_MILLIS
                 ? PoolKind.STANDING_SERVICE
                 : kind;
     }

@@ -40,6 +40,10 @@ final class TunnelStatistics {
         openTunnelCount--;
     }
 
+    long getMeanBuildMillis() {
+        return buildTime.getMeanMillis();
+    }
+
     int getOpenTunnelCount() {
         return openTunnelCount;
     }

@@ -28,21 +28,19 @@ class SlowPathTest {
     private static final long ADAPTATION_MILLIS = 40_000;
 
     private long uplinkDelayMillis;
+    private long otherDelayMillis;
 
     private final SimulatedNetwork network = SimulatedNetwork.builder()
-            .seed(Long.getLong("seed", 1))
             .floodfillCount(FLOODFILL_COUNT)
             .relayCount(RELAY_COUNT)
             .customizer(new NodeCustomizer() {
                 @Override
                 public Environment customizeEnvironment(int routerIndex, Environment environment) {
-                    return routerIndex < FLOODFILL_COUNT + RELAY_COUNT
-                            ? environment
-                            : environment.withTransport((destination, datagram) -> environment
-                                    .scheduler()
-                                    .schedule(
-                                            uplinkDelayMillis,
-                                            () -> environment.transport().send(destination, datagram)));
+                    return environment.withTransport((destination, datagram) -> environment
+                            .scheduler()
+                            .schedule(
+                                    routerIndex < FLOODFILL_COUNT + RELAY_COUNT ? otherDelayMillis : uplinkDelayMillis,
+                                    () -> environment.transport().send(destination, datagram)));
                 }
             })
             .start();
@@ -89,6 +87,20 @@ class SlowPathTest {
         router.start();
 
         assertLatencyIsNamed();
+    }
+
+    @Test
+    void routerWorksIfEveryLinkHasARoundTripOfOverASecond() {
+        uplinkDelayMillis = 550;
+        otherDelayMillis = 550;
+        network.advanceTime(ADAPTATION_MILLIS);
+
+        startRouterWithService();
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(publishRecord()).isInstanceOf(OperationResult.Saved.class);
+            assertThat(router.lookup(service.address())).isInstanceOf(OperationResult.Found.class);
+        }
     }
 
     @Test
@@ -157,7 +169,9 @@ class SlowPathTest {
     private void publishWithoutTunnels() {
         OperationResult result = publishRecord();
         for (int retryCount = 0; retryCount < 2 && result.getStatus() != OperationResult.Status.SAVED; retryCount++) {
-            assertThat(uplinkDelayMillis).isGreaterThan(2500);
+            assertThat(uplinkDelayMillis > 2500 || otherDelayMillis > 0)
+                    .as("a build and a store take over 5 s")
+                    .isTrue();
             assertThat(result.toString()).contains("latency");
             result = publishRecord();
         }
