@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import net.redwater.netdb.core.exchange.Channel;
-import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.InvalidRecordException;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Pulls from a peer every record in a range that is newer than this floodfill's own. */
 final class Reconciler {
-    private static final int TIMEOUT_MILLIS = 1500;
+    private static final int MAX_FIRST_ATTEMPT_COUNT = 2;
+    private static final int MAX_ATTEMPT_COUNT = 6;
     private static final long MIN_BUSY_DELAY_MILLIS = 500;
 
     /** Ends a session with a peer that lists or serves without end. */
@@ -96,6 +97,16 @@ final class Reconciler {
         new Session(peer, progress, range, coverageRequested, countOtherListers, callback).requestFirstPage();
     }
 
+    /** Returns false if {@code reply} announces an attachment that has not arrived. */
+    private static boolean isPageComplete(Response.Reply reply) {
+        try {
+            return reply.attachment() != null
+                    || !ReconcileReply.decode(reply.payload()).attached();
+        } catch (MalformedMessageException exception) {
+            return true; // A refusal or invalid data, which another attempt would only repeat.
+        }
+    }
+
     /** Alternates between listing a page and fetching that page's newer records. */
     private final class Session {
         private final Contact peer;
@@ -110,6 +121,8 @@ final class Reconciler {
         private final List<StampedKey> listedVersions = new ArrayList<>();
         private final Set<Long> skippedPositions = new HashSet<>();
         private @Nullable Coverage coverage;
+        private long listedLogId;
+        private boolean hasReplied;
         private boolean storeFull;
         private int pendingWriteCount;
         private boolean writeFailed;
@@ -154,24 +167,34 @@ final class Reconciler {
         }
 
         private void requestPage(ReconcileQuery query) {
-            sendRequest(query.encode(), reply -> handlePage(query, reply));
+            sendRequest(query.encode(), Reconciler::isPageComplete, reply -> handlePage(query, reply));
         }
 
-        private void sendRequest(byte[] payload, Consumer<Response.Reply> replyHandler) {
-            channel.send(Request.createSingle(peer, payload, TIMEOUT_MILLIS), response -> {
-                if (environment.clock().getMonotonicMillis() - startMillis > MAX_SESSION_MILLIS) {
-                    callback.accept(null);
-                } else if (!response.refusals().isEmpty()) {
-                    // A busy peer is alive (O4), and the next session might be a whole period away.
-                    long delayMillis = Math.max(
-                            MIN_BUSY_DELAY_MILLIS, response.refusals().get(0).retryAfterMillis());
-                    environment.scheduler().schedule(delayMillis, () -> sendRequest(payload, replyHandler));
-                } else if (response.replies().isEmpty()) {
-                    callback.accept(null);
-                } else {
-                    replyHandler.accept(response.replies().get(0));
-                }
-            });
+        /** A peer that has replied in this session is probably slow, and a new session would repeat every request. */
+        private void sendRequest(
+                byte[] payload, Predicate<Response.Reply> isComplete, Consumer<Response.Reply> replyHandler) {
+            int maxAttemptCount = hasReplied ? MAX_ATTEMPT_COUNT : MAX_FIRST_ATTEMPT_COUNT;
+            new RetriedRequest(
+                            environment.scheduler(), channel, peer, payload, isComplete, maxAttemptCount, response -> {
+                                if (environment.clock().getMonotonicMillis() - startMillis > MAX_SESSION_MILLIS) {
+                                    callback.accept(null);
+                                } else if (!response.refusals().isEmpty()) {
+                                    // A busy peer is alive (O4), and the next session might be a whole period away.
+                                    long delayMillis = Math.max(
+                                            MIN_BUSY_DELAY_MILLIS,
+                                            response.refusals().get(0).retryAfterMillis());
+                                    environment
+                                            .scheduler()
+                                            .schedule(
+                                                    delayMillis, () -> sendRequest(payload, isComplete, replyHandler));
+                                } else if (response.replies().isEmpty()) {
+                                    callback.accept(null);
+                                } else {
+                                    hasReplied = true;
+                                    replyHandler.accept(response.replies().get(0));
+                                }
+                            })
+                    .sendAttempt();
         }
 
         private void handlePage(ReconcileQuery query, Response.Reply response) {
@@ -187,6 +210,7 @@ final class Reconciler {
                     requestFirstPage();
                     return;
                 }
+                listedLogId = reply.logId();
                 readPage(query, reply, response.attachment());
             } catch (MalformedMessageException exception) {
                 callback.accept(null);
@@ -247,13 +271,21 @@ final class Reconciler {
                     .limit(FetchQuery.MAX_KEY_COUNT)
                     .map(StampedKey::routingKey)
                     .toList();
-            sendRequest(new FetchQuery(diskVerifier.getPosition(), routingKeys).encode(), this::handleRecords);
+            sendRequest(
+                    new FetchQuery(diskVerifier.getPosition(), routingKeys).encode(),
+                    reply -> reply.attachment() != null || reply.payload().length != Long.BYTES,
+                    this::handleRecords);
         }
 
         private void handleRecords(Response.Reply reply) {
             Map<RoutingKey, Copy> records = new LinkedHashMap<>();
             ByteReader attachment = new ByteReader(Objects.requireNonNullElse(reply.attachment(), new byte[0]));
             try {
+                if (new ByteReader(reply.payload()).readLong() != listedLogId) {
+                    // The peer has restarted, so a listed record that it lacks may have been lost with its disk (R7).
+                    callback.accept(null);
+                    return;
+                }
                 do {
                     readRecord(
                             listedVersions.remove(0),

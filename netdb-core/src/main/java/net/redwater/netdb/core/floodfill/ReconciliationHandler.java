@@ -89,7 +89,9 @@ final class ReconciliationHandler {
                     .writeSizedBytes(bytes)
                     .writeU32(Math.min(0xffffffffL, (store.getRetentionLeftMillis(routingKey) + 999) / 1000));
         }
-        request.reply(new byte[0], attachment.getLength() == 0 ? null : attachment.toByteArray());
+        request.reply(
+                new ByteWriter().writeLong(logId).toByteArray(),
+                attachment.getLength() == 0 ? null : attachment.toByteArray());
     }
 
     /** Fills {@code page}, and returns the sequence number up to which it is complete. */

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -96,6 +98,49 @@ class FloodfillTest {
     }
 
     @Test
+    void catchesUpFromPeersThatReplyAfterTwoSeconds() {
+        store(record);
+        fixture.advanceTime(5000);
+        for (DirectoryFixture.Router peer : listPeers()) {
+            RequestHandler delayedHandler = request ->
+                    peer.host.getEnvironment().scheduler().schedule(2000, () -> peer.server.handleRequest(request));
+            peer.handlerOverrides.put(RequestType.RECONCILE, delayedHandler);
+            peer.handlerOverrides.put(RequestType.FETCH, delayedHandler);
+        }
+        floodfill.host.getStorage().eraseTables();
+        floodfill.restart();
+        fixture.advanceTime(8000);
+        assertAnswer(floodfill, record.getStamp());
+    }
+
+    @Test
+    void peerThatLosesItsDiskBetweenListingAndFetchIsNoSource() {
+        store(record);
+        fixture.advanceTime(5000);
+        DirectoryFixture.Router lastHolder = fixture.getClosest().get(1);
+        lastHolder.host.crashProcess();
+        listPeers().forEach(peer -> peer.handlerOverrides.put(RequestType.FETCH, request -> {}));
+        floodfill.host.getStorage().eraseTables();
+        floodfill.restart();
+        fixture.advanceTime(20_000);
+        for (DirectoryFixture.Router peer : listPeers()) {
+            peer.handlerOverrides.put(RequestType.FETCH, request -> {
+                peer.handlerOverrides.clear();
+                peer.host.crashProcess();
+                peer.host.getStorage().eraseTables();
+                peer.restart();
+            });
+        }
+        fixture.advanceTime(60_000);
+        assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
+
+        lastHolder.handlerOverrides.clear();
+        lastHolder.restart();
+        fixture.advanceTime(10_000);
+        assertAnswer(floodfill, record.getStamp());
+    }
+
+    @Test
     void answersDuringAndAfterAnIsolation() {
         store(record);
         floodfill.setIsolated(true);
@@ -120,9 +165,7 @@ class FloodfillTest {
 
     @Test
     void refusedQueryShortensTheBackoffOfACatchUp() {
-        List<DirectoryFixture.Router> peers = fixture.floodfills.values().stream()
-                .filter(router -> !router.equals(floodfill))
-                .toList();
+        List<DirectoryFixture.Router> peers = listPeers();
         peers.forEach(router -> router.host.crashProcess());
         floodfill.restart();
         fixture.advanceTime(90_000);
@@ -241,6 +284,12 @@ class FloodfillTest {
         assertThat(floodfill.server.getRecords()).isEmpty();
         assertThat(floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS))
                 .isEmpty();
+    }
+
+    private List<DirectoryFixture.Router> listPeers() {
+        return fixture.floodfills.values().stream()
+                .filter(router -> !router.equals(floodfill))
+                .toList();
     }
 
     private void assertAnswer(DirectoryFixture.Router replica, VersionStamp expectedStamp) {
