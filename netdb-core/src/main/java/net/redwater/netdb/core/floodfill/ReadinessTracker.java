@@ -190,6 +190,9 @@ final class ReadinessTracker {
                 openDiskGaps(true);
             }
             evaluateProgress();
+        } else if (plannedTables.isEmpty()) {
+            // Copying is safe in any table, and promise 3 holds while too few floodfills run to confirm this one.
+            updatePeers(placement.getRange(membership.getTable()));
         }
     }
 
@@ -251,7 +254,7 @@ final class ReadinessTracker {
         assert state.gaps.stream().noneMatch(Gap::isRestart) || !(lossHandled || state.isFirstStart());
         catchUp.invalidateEvaluation();
         state.recordChange();
-        updatePeers();
+        updatePeers(mergeRanges(state.ranges));
         updateCoverage();
     }
 
@@ -291,7 +294,7 @@ final class ReadinessTracker {
             verifyFirstStart();
         }
         if (unresolvedPositions.stream().anyMatch(position -> placement.findFormerReplica(position) != null)) {
-            updatePeers();
+            updatePeers(mergeRanges(state.ranges));
         }
         if (catchUp.isEvaluationDue()) {
             List<Gap> openGaps = catchUp.findOpenGaps(state.gaps);
@@ -363,8 +366,8 @@ final class ReadinessTracker {
                         .toList());
     }
 
-    private void updatePeers() {
-        ReplicaRange range = mergeRanges(state.ranges);
+    private void updatePeers(ReplicaRange ownRange) {
+        ReplicaRange range = ownRange;
         // Successors count this floodfill in a range that it has left only once its gaps there are closed.
         if (state.gaps.stream().anyMatch(gap -> !isInRanges(gap))) {
             range = range.merge(mergeRanges(state.formerRanges)).merge(antiEntropy.getRange());
