@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.PathDelay;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
@@ -32,6 +33,7 @@ final class OperationGuard {
     private final Environment environment;
     private final MembershipView membership;
     private final Admission admission;
+    private final long maxClockSkewMillis;
 
     /** In the order of the calls, so that a later publish gets a higher version. */
     private final Set<Call> waitingCalls = new LinkedHashSet<>();
@@ -42,6 +44,7 @@ final class OperationGuard {
         environment = context.environment();
         membership = context.membership();
         admission = context.admission();
+        maxClockSkewMillis = context.network().parameters().maxClockSkewMillis();
     }
 
     /** Starts a lookup that has already waited for {@code waitMillis}, and again if the clock changes before its result. */
@@ -73,11 +76,15 @@ final class OperationGuard {
                 .startOrWait();
     }
 
+    /** A record is stored in the key's current epoch only if it is neither expired nor future-dated by the new time (R3). */
     private OperationResult revalidatePublish(OperationResult result) {
         SignedRecord record = result.getServedRecord();
+        long wallMillis = environment.clock().getWallTimeMillis();
         boolean outdated = record == null
-                ? result instanceof OperationResult.Rejected
-                : record.getHeader().isExpired(environment.clock().getWallTimeMillis());
+                ? result instanceof OperationResult.Rejected rejected
+                        && rejected.reason() != RejectionReason.DELEGATION_SUPERSEDED
+                : record.getHeader().isExpired(wallMillis)
+                        || record.getHeader().publishTimeMillis() > wallMillis + maxClockSkewMillis;
         return outdated ? new OperationResult.Unavailable("this router's clock changed during the publish") : result;
     }
 

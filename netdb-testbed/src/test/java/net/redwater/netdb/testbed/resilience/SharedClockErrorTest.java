@@ -159,6 +159,24 @@ class SharedClockErrorTest {
     }
 
     @Test
+    void publishThatSpansTheCorrectionOfAForwardStepIsNotSaved() {
+        stepClocks(network.getRouters(), 48 * HOUR_MILLIS);
+        network.advanceTime(MINUTE_MILLIS);
+        ServiceRecord update = network.createRecord();
+        List<OperationResult> results = new ArrayList<>();
+        List<SignedRecord> previousRecords = getServiceRecords();
+        network.getRouter(20).getPublisher(service).publish(update, results::add);
+        network.runUntil(() -> getServiceRecords().size() >= previousRecords.size() + 8, 10_000);
+        network.getRouter(20).setPaused(true);
+        network.advanceTime(200);
+        stepClocks(network.getRouters(), -48 * HOUR_MILLIS);
+        network.getRouter(20).setPaused(false);
+        network.runUntil(() -> !results.isEmpty(), 11_000);
+
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
     void oneReplyDoesNotVerifyTheTimeFromBeforeASuspend() {
         reader.setSystemSuspended(true);
         network.advanceTime(15 * MINUTE_MILLIS);
@@ -237,6 +255,13 @@ class SharedClockErrorTest {
 
     private void assertHoldsRecord(SimulatedRouter floodfill) {
         assertThat(holdsRecord(floodfill)).as("%s holds the record", floodfill).isTrue();
+    }
+
+    private List<SignedRecord> getServiceRecords() {
+        return floodfills.stream()
+                .flatMap(floodfill -> floodfill.getNode().getStoredRecords().values().stream())
+                .filter(record -> record.getKey().equals(service.address().getKey()))
+                .toList();
     }
 
     private boolean holdsRecord(SimulatedRouter floodfill) {
