@@ -89,11 +89,7 @@ final class GroundTruth {
      */
     private boolean hasStartedInOtherEpoch(Operation operation, int stepSign) {
         RouterTimeline router = getRouter(operation.routerIndex());
-        long processStartMicros = router.faults().stream()
-                .filter(fault -> fault.kind().isCrash() && fault.untilMicros() <= operation.startMicros())
-                .mapToLong(FaultInterval::untilMicros)
-                .max()
-                .orElseGet(() -> topology.joinMicros().applyAsLong(router.index()));
+        long processStartMicros = getProcessStartMicros(operation);
         long wallMillis = operation.getStartWallTimeMillis();
         return operation.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
                 && router.hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
@@ -106,7 +102,16 @@ final class GroundTruth {
                         && hasMajorityClockError(processStartMicros, fault.untilMicros()));
     }
 
-    private boolean hasMajorityClockError(long startMicros, long endMicros) {
+    /** Returns when the process that ran {@code operation} started. */
+    long getProcessStartMicros(Operation operation) {
+        return getRouter(operation.routerIndex()).faults().stream()
+                .filter(fault -> fault.kind().isCrash() && fault.untilMicros() <= operation.startMicros())
+                .mapToLong(FaultInterval::untilMicros)
+                .max()
+                .orElseGet(() -> topology.joinMicros().applyAsLong(operation.routerIndex()));
+    }
+
+    boolean hasMajorityClockError(long startMicros, long endMicros) {
         List<RouterTimeline> table = getRouters().stream()
                 .filter(router -> router.isListedAt(startMicros))
                 .toList();

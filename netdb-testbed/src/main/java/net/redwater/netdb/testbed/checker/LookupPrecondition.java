@@ -71,6 +71,7 @@ final class LookupPrecondition {
                 && (!refused
                         || (!reader.hasWrongClock(startMicros, endMicros)
                                 && !reader.seemsSuspended(startMicros, endMicros)
+                                && isClockVerifiable()
                                 && isTablePossible()
                                 && isTunnelPossible()));
     }
@@ -160,10 +161,48 @@ final class LookupPrecondition {
         return 3 * reachableCount < table.size();
     }
 
+    /** A router that starts among wrong clocks needs a decisive majority of right ones, or over a third that stayed verified. */
+    private boolean isClockVerifiable() {
+        long processStartMicros = truth.getProcessStartMicros(lookup);
+        int tableSize = 0;
+        int wrongCount = 0;
+        int rightCount = 0;
+        int verifiedCount = 0;
+        for (RouterTimeline floodfill : truth.getRouters()) {
+            if (!floodfill.isListedAt(processStartMicros)) {
+                continue;
+            }
+            tableSize++;
+            Predicate<FaultInterval> isLasting =
+                    fault -> fault.fromMicros() <= processStartMicros && fault.overlaps(startMicros, endMicros);
+            if (floodfill.hasFault(
+                    isLasting.and(fault -> fault.kind().isOutage() && fault.untilMicros() > processStartMicros))) {
+                continue;
+            }
+            if (floodfill.hasFault(isLasting.and(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK))) {
+                wrongCount++;
+            } else {
+                rightCount++;
+                verifiedCount += floodfill.isFaulty(processStartMicros, processStartMicros) ? 0 : 1;
+            }
+        }
+        return wrongCount == 0
+                || (2 * rightCount > tableSize && rightCount >= 2 * wrongCount)
+                || (3 * verifiedCount > tableSize && rightCount > wrongCount);
+    }
+
+    /** Relays that follow a majority's wrong time refuse builds as replays, and nothing tells the origin which they are (R13). */
     private boolean isTunnelPossible() {
-        return hasRouters(
-                TUNNEL_RELAY_COUNT,
-                relay -> truth.getTopology().canRelay(relay, reader.index(), startMicros, endMicros));
+        Predicate<RouterTimeline> canRelay =
+                relay -> truth.getTopology().canRelay(relay, reader.index(), startMicros, endMicros);
+        return hasRouters(TUNNEL_RELAY_COUNT, canRelay)
+                && !(truth.hasMajorityClockError(startMicros, endMicros)
+                        && 2 * countRouters(canRelay.and(relay -> relay.hasWrongClock(startMicros, endMicros)))
+                                >= countRouters(canRelay));
+    }
+
+    private long countRouters(Predicate<RouterTimeline> filter) {
+        return truth.getRouters().stream().filter(filter).count();
     }
 
     private boolean hasRouters(int minCount, Predicate<RouterTimeline> filter) {

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.APPARENT_SUSPEND;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.CRASHED;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.DISK_LOSS;
+import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.PAUSED;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.REPLAY_WINDOW;
 import static net.redwater.netdb.testbed.checker.FaultInterval.Kind.WRONG_CLOCK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,34 @@ class ClockRulesTest {
         run.addPublish(600, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isEqualTo(expectedViolationCount);
+    }
+
+    /** The key's replicas are 0 to 7, of 24 floodfills and 25 relays. */
+    @ParameterizedTest
+    @CsvSource({"12, true, 0", "12, false, 1", "11, true, 1"})
+    void excusesAReaderAmongRelaysThatFollowAWrongMajority(
+            int steppedCount, boolean relaySteps, int expectedViolationCount) {
+        run.addSave(1, true);
+        run.addFault(WRONG_CLOCK, 10, 30, IntStream.range(8, 8 + steppedCount).toArray());
+        if (relaySteps) {
+            run.addFault(WRONG_CLOCK, 10, 30, SyntheticRun.PUBLISHER);
+        }
+        run.addLookup(20, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 12, 0", "7, 12, 1", "8, 9, 1"})
+    void excusesAReaderThatStartsWhileOnlyAThirdCanConfirmItsClock(
+            int pausedCount, int restartSecond, int expectedViolationCount) {
+        run.addSave(1, true);
+        run.addFault(WRONG_CLOCK, 10, 30, IntStream.range(8, 16).toArray());
+        run.addFault(PAUSED, 10, 30, IntStream.range(16, 16 + pausedCount).toArray());
+        run.addFault(CRASHED, restartSecond - 1, restartSecond, SyntheticRun.READER);
+        run.addLookup(20, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(expectedViolationCount);
     }
 
     @Test
