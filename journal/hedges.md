@@ -1,0 +1,38 @@
+# Which hedges are worth their load
+
+## Problem
+
+A hedge shortens the tail when a relay loses an attempt, and doubles the load when a queue only delays it. The origin cannot tell the two
+apart. A token bucket bounds the ratio in the long run, but its burst is per identity: 2 hedges of 60,000 identities are 3 s of the whole
+network's lookups. Figures are from the simulator, one run each.
+
+## Both ways
+
+`unreliable-relays.toml`, with a burst of 2 and 5% of the operations. The p99 with the former unlimited hedges was 1,176 ms.
+
+| Hedges | Sent | Answered first | p99 | p99 of the worst 10 s | Datagrams per success |
+|---|---|---|---|---|---|
+| None | 0 | | 1,631 ms | 1,892 ms | 35.9 |
+| When the pool withdraws the tunnel | 788 | 541 | 1,490 ms | 1,835 ms | 36.3 |
+| Also 350 ms after the tunnel's round trip | 2,041 | 624 | 1,323 ms | 1,663 ms | 37.7 |
+
+On `thousand-hosts.toml` 1.1% of the lookups were hedged while it was idle, and 3 to 7% of those hedges were answered first. A last relay without
+an address token needs a query and a pull, which take up to 400 ms. Under load the late ones are late at the replicas, which a hedge asks again.
+
+| `thousand-hosts.toml` with 60,000 routers | Hedges in the worst 5 s | Saturated hosts | Failed lookups |
+|---|---|---|---|
+| A hedge 400 ms after the round trip, 3% | 56,586 | 414 | 10,663 in the first 10 s; stopped there |
+| **None for a late direct lookup**, and [hot keys in answers](hot-key-list.md) | 4,393 | 7 | 0 |
+
+We did not run the two changes of the last row apart. The late hedge is in the commit "Proxy fewer keys, hedge later, and fetch one copy in a
+first retry". It gains 170 ms of p99 where relays discard cells, and stability comes first. Stores and requests to proxies keep it: they are few,
+their timeouts are 2 to 3 s, and a second proxy adds no load to the replicas.
+
+## After a loss
+
+With a burst of 2 and nothing else, `FastHedgingTest` failed: on 400 ms links only 3 sequential attempts fit into the deadline, and
+[fast hedging](fast-hedging.md) had taken the failing runs with two hostile first hops from 21% to 0.5%. So an operation that has an overdue
+attempt may spend the budget down to 16, and to 20 on tunnels that it has not used. In the ramp at 290 µs a datagram those hedges peaked at 1.5% of the lookups.
+
+A hedge that is answered before its predecessor gets its token back, since a retry would have followed anyway. On 250 hosts at 290 µs, 2% without
+that refund and 5% with it gave the same p99 (1,525 and 1,528 ms) and no failure. The ratio is 3%.
