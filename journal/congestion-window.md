@@ -29,6 +29,10 @@ with two windows, fractional sizes that pace, and a floor for an identity's late
 | Newest first after a wait of 2.5 s | Median success of 2,195 ms at 8 times the load in `ProcessorOverloadTest` |
 | **Also with a backlog of 4 round trips** | 1,180 to 1,300 ms. With 2 round trips 1,147 ms, and with a wait of 1 s 1,155 ms. The rest is the backlog that drains after the surge. |
 
+A [burst on real processes](lookup-bursts.md) failed because one decrease of 1%, at a lag of 4 ms in a cold JVM, ended slow start for 4 s. That time is now
+proportional to the decrease. An initial window of 32 would save another second, but took the goodput of `ProcessorOverloadTest` to 87% of its peak, and
+one of 16 its median to 1,769 ms.
+
 ### One hot key beside others
 
 In `LookupOverloadTest` 60 identities ask for one key at 3 times its replicas' capacity, and for other keys at a light rate. Alone, those have
@@ -42,8 +46,9 @@ a p90 of 564 ms.
 | **At most 2 prompt operations per key, and an answer also ends the earlier calls** | p99 748 ms; 732 ms with 1, and 768 ms with a wait of 2 s |
 
 **Wrong guess.** We tied the limit to a sign of congestion twice. Overloaded replicas omit most refusals, and six operations start before
-the first is refused. The unconditional limit is simpler, and costs an identity nothing below about 4 calls a second for one key. It also
-made the retention of records for concurrent lookups unnecessary.
+the first is refused. The unconditional limit is simpler, and costs an identity nothing below about 4 calls a second for one key. We also
+deleted the retention of records for concurrent lookups, and restored it after seed 1878: a lookup whose answers predate an earlier
+lookup's result then needs a retry, which an overload can deny it.
 
 ## What the surge seeds showed
 

@@ -94,6 +94,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     void start() {
 
+        context.retainedRecords().beginLookup(target.getKey());
         scheduler.start(startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
     }
 
@@ -191,6 +192,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     void finish(OperationResult result) {
         if (state != State.FINISHED) {
             state = State.FINISHED;
+            context.retainedRecords().endLookup(target.getKey());
 
             scheduler.stop();
             saveTimer.cancel();

@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.client;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -18,9 +20,28 @@ final class RetainedRecords {
     /** Records that few replicas held. Those and the publisher may crash. */
     private final Map<RecordKey, SignedRecord> unreplicatedRecords = new BoundedMap<>(MAX_UNREPLICATED_COUNT);
 
-    /** Retains the accepted {@code record} instead of any older one, unless it is {@code replicated}. */
-    void updateRecord(SignedRecord record, boolean replicated) {
+    /** Has an entry per key with lookups in progress, which bounds it. */
+    private final Map<RecordKey, PendingLookups> pendingLookups = new HashMap<>();
 
+    /** A slow lookup's answers predate what a faster one has accepted, and so may those of each of its retries. */
+    private static final class PendingLookups {
+        int count;
+
+        @Nullable
+        SignedRecord acceptedRecord;
+    }
+
+    void beginLookup(RecordKey key) {
+        pendingLookups.computeIfAbsent(key, unused -> new PendingLookups()).count++;
+    }
+
+    void endLookup(RecordKey key) {
+        pendingLookups.computeIfPresent(key, (unused, pending) -> --pending.count == 0 ? null : pending);
+    }
+
+    /** Retains the accepted {@code record} instead of any older one; if it is {@code replicated}, only for pending lookups. */
+    void updateRecord(SignedRecord record, boolean replicated) {
+        Objects.requireNonNull(pendingLookups.get(record.getKey())).acceptedRecord = record;
         unreplicatedRecords.remove(record.getKey());
         if (!replicated) {
             unreplicatedRecords.put(record.getKey(), record);
@@ -29,7 +50,8 @@ final class RetainedRecords {
 
     @Nullable
     SignedRecord findRecord(RecordKey key, VersionStamp stamp) {
-        SignedRecord record = unreplicatedRecords.get(key);
+        SignedRecord accepted = Objects.requireNonNull(pendingLookups.get(key)).acceptedRecord;
+        SignedRecord record = accepted != null ? accepted : unreplicatedRecords.get(key);
         return record != null && record.getStamp().equals(stamp) ? record : null;
     }
 }

@@ -24,7 +24,7 @@ final class SharedLookups {
     /** Operations that are stuck must not use up the time of later calls. */
     private static final long MAX_DEFERRAL_MILLIS = 1000;
 
-    /** Starts an operation whose {@code ticket} holds a permit, and whose latest call has waited for {@code waitMillis}. */
+    /** Starts an operation whose {@code ticket} holds a permit, and which has already used {@code waitMillis} of its time. */
     @FunctionalInterface
     interface Starter {
         Cancellable start(
@@ -119,13 +119,21 @@ final class SharedLookups {
             }
         }
 
-        /** The operation has the deadline of the latest call. The earlier ones keep their timers. */
+        /**
+         * The calls of one deferral share the deadline of the first, and so the operation's result at its timeout. Older calls have waited for a
+         * permit, and keep their timers.
+         */
         private void start() {
             started = true;
-            Call latest = calls.getLast();
-            latest.timer.cancel();
-            operation = starter.start(
-                    target, ticket, context.getMonotonicMillis() - latest.startMillis, this::handleResult);
+            long latestMillis = calls.getLast().startMillis;
+            long startMillis = latestMillis;
+            for (Call call : calls) {
+                if (latestMillis - call.startMillis <= MAX_DEFERRAL_MILLIS) {
+                    call.timer.cancel();
+                    startMillis = Math.min(startMillis, call.startMillis);
+                }
+            }
+            operation = starter.start(target, ticket, context.getMonotonicMillis() - startMillis, this::handleResult);
         }
 
         private void handleResult(OperationResult result) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * lossy links would then starve an identity. See journal/congestion-window.md.
  */
 public final class AttemptQueue {
-    private static final double REFUSAL_DECREASE_FRACTION = 0.3;
+
     private static final double MAX_PRESSURE_DECREASE_FRACTION = 0.5;
 
     /**
@@ -157,7 +157,7 @@ public final class AttemptQueue {
 
         /** Records the refusal of an attempt that began at {@code attemptStartMillis}. */
         public void recordRefusal(long attemptStartMillis) {
-            lane.window.decreaseSize(REFUSAL_DECREASE_FRACTION, attemptStartMillis, getNowMillis());
+            lane.window.decreaseSize(CongestionWindow.REFUSAL_DECREASE_FRACTION, attemptStartMillis, getNowMillis());
         }
 
         /** Returns the permit or stops waiting, whichever applies. */

@@ -7,7 +7,9 @@ final class CongestionWindow {
 
     static final int INITIAL_SIZE = 8;
 
-    /** Congestion has ended after this time without a decrease, and slow start resumes. */
+    static final double REFUSAL_DECREASE_FRACTION = 0.3;
+
+    /** Congestion lasts this long after a decrease. Slow start resumes then, or proportionally sooner after a smaller one than a refusal's. */
     static final long CONGESTION_MILLIS = 4000;
 
     /** The growth per round trip during congestion. */
@@ -16,6 +18,7 @@ final class CongestionWindow {
     private double size = INITIAL_SIZE;
     private int permitCount;
     private long decreasedAtMillis = Long.MIN_VALUE;
+    private long slowStartMillis = Long.MIN_VALUE;
 
     boolean isOpen() {
         return permitCount + 1 <= size;
@@ -41,7 +44,7 @@ final class CongestionWindow {
     /** Records a success. A window that is not used does not grow. */
     void increaseSize(long nowMillis) {
         if (size < getUsableSize() || size < INITIAL_SIZE) {
-            size += nowMillis >= getCongestionEndMillis() ? 1 : ADDITIVE_INCREASE / size;
+            size += nowMillis >= slowStartMillis ? 1 : ADDITIVE_INCREASE / size;
         }
     }
 
@@ -50,6 +53,9 @@ final class CongestionWindow {
         if (attemptStartMillis >= decreasedAtMillis) {
             size = Math.max(MIN_SIZE, Math.min(size, getUsableSize()) * (1 - fraction));
             decreasedAtMillis = nowMillis;
+            slowStartMillis = Math.max(
+                    slowStartMillis,
+                    nowMillis + (long) (CONGESTION_MILLIS * Math.min(1, fraction / REFUSAL_DECREASE_FRACTION)));
         }
     }
 

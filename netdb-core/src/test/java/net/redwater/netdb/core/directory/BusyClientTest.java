@@ -51,7 +51,7 @@ class BusyClientTest {
         assertThat(results).isEmpty();
         fixture.advanceTime(1500);
 
-        assertThat(results).hasSize(100).containsOnly(new OperationResult.Busy(500), new OperationResult.Busy(1000));
+        assertThat(results).hasSize(100).containsOnly(new OperationResult.Busy(500));
         assertThat(queries.size() / 8).as("attempts").isBetween(10, 60);
         queries.clear();
         fixture.lookup();
@@ -79,6 +79,21 @@ class BusyClientTest {
 
         assertThat(results).hasSize(100).hasOnlyElementsOfType(OperationResult.Busy.class);
         assertThat(queries.size() / 8).as("attempts").isLessThanOrEqualTo(121);
+    }
+
+    @Test
+    void overlappingLookupsOfAKeyWhoseReplicasAreDownAreNotBusy() {
+        fixture.floodfills.values().forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {}));
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+
+        for (int index = 0; index < 5; index++) {
+            client.lookup(fixture.records.service.address(), results::add);
+            fixture.advanceTime(100);
+        }
+        fixture.advanceTime(10_000);
+
+        assertThat(results).hasSize(5).hasOnlyElementsOfType(OperationResult.Unavailable.class);
     }
 
     @Test

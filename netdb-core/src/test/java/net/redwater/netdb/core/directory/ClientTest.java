@@ -208,6 +208,27 @@ class ClientTest {
     }
 
     @Test
+    void laterLookupWithOlderAnswersReturnsTheVersionThatAnEarlierOneHasAccepted() {
+        SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
+        fixture.publish(2);
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+        List<IncomingRequest> delayedRequests = new ArrayList<>();
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(15);
+        closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(85);
+        assertThat(results).hasSize(1);
+
+        serveEverywhere(older);
+        delayedRequests.forEach(closest.get(0).handlerOverrides.get(RequestType.LOOKUP)::handleRequest);
+        fixture.advanceTime(10_000);
+
+        assertThat(results.get(1)).isInstanceOf(OperationResult.Found.class).isEqualTo(results.get(0));
+    }
+
+    @Test
     void minorityWithAnOlderVersionYieldsItOnlyAsPossiblyOutdated() {
         SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
         fixture.publish(2);

@@ -60,7 +60,7 @@ class SharedLookupTest {
     }
 
     @Test
-    void everyWaitingCallEndsAtItsOwnDeadline() {
+    void everyWaitingCallEndsInTheSecondBeforeItsDeadline() {
         holdQueries();
         List<Long> durationsMillis = new ArrayList<>();
         for (int index = 0; index < 30; index++) {
@@ -72,7 +72,7 @@ class SharedLookupTest {
         }
         fixture.advanceTime(10_000);
 
-        assertThat(durationsMillis).hasSize(30).containsOnly(9300L);
+        assertThat(durationsMillis).hasSize(30).allMatch(millis -> millis >= 8300 && millis <= 9300);
     }
 
     @Test

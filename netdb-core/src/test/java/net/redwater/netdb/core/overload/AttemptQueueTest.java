@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
@@ -48,13 +49,13 @@ class AttemptQueueTest {
         submitTickets(lane, 1000);
         completeRoundTrip(AttemptQueue.Ticket::recordResponse);
         List<Integer> counts = new ArrayList<>();
-        for (int round = 0; round < 6; round++) {
+        for (int round = 0; round < 5; round++) {
             long startMillis = network.getScheduler().getMonotonicMillis();
             completeRoundTrip(ticket -> ticket.recordRefusal(startMillis));
             counts.add(started.size());
         }
 
-        assertThat(counts).containsExactly(11, 7, 5, 4, 4, 4);
+        assertThat(counts).containsExactly(11, 7, 5, 4, 4);
     }
 
     @Test
@@ -84,8 +85,7 @@ class AttemptQueueTest {
     void underPressureRenewalsAndLightIdentitiesGoFirst() {
         submitTickets(lane, 100);
         pressure = 1;
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        IntStream.range(0, 4).forEach(round -> completeRoundTrip(AttemptQueue.Ticket::recordResponse));
         assertThat(started).hasSize(CongestionWindow.MIN_SIZE);
         AttemptQueue.Ticket lookup = submitTicket(queue.createLane(), AttemptQueue.Rank.LOOKUP);
         AttemptQueue.Ticket renewal = submitTicket(queue.createLane(), AttemptQueue.Rank.RENEWAL);
@@ -95,6 +95,18 @@ class AttemptQueueTest {
         network.getScheduler().advanceTime(1);
 
         assertThat(started).hasSize(CongestionWindow.MIN_SIZE).endsWith(renewal, lookup);
+    }
+
+    @Test
+    void slightPressureDoesNotEndSlowStart() {
+        submitTickets(lane, 1000);
+        pressure = 0.01;
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        pressure = 0;
+
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+
+        assertThat(started).hasSizeGreaterThan(3 * CongestionWindow.INITIAL_SIZE / 2);
     }
 
     @Test
