@@ -17,6 +17,8 @@ counted as down, because 9 of 10 paths behind them fail.
 
 The third row exposed an older defect. Four tunnels through the new first hop completed together. None was "the only alternative", so
 all four were retired as the newest. Seeds 1 to 1,000 were used while tuning, so they are no unseen sample.
+Of 200 unseen seeds, 1 fails (2135). Its reader reached only 3 of the 11 relays that it drew from, and 47 blind builds
+through the floodfill failed before the first completed, after 8.1 s. That remains a matter of chance.
 
 | Option not built | Why |
 |---|---|
