@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -105,6 +106,14 @@ final class AntiEntropy {
         }
     }
 
+    private Set<Long> findListerPositions(RoutingKey routingKey) {
+        return peersByPosition.values().stream()
+                .filter(peer ->
+                        peer.report != null && peer.report.skippedPositions().contains(routingKey.position()))
+                .map(peer -> peer.contact.getPosition())
+                .collect(Collectors.toSet());
+    }
+
     private long getNowMillis() {
         return environment.clock().getMonotonicMillis();
     }
@@ -160,16 +169,8 @@ final class AntiEntropy {
                     progress,
                     range,
                     isCoverageNeeded.getAsBoolean(),
-                    this::countOtherListers,
+                    AntiEntropy.this::findListerPositions,
                     this::handleReport);
-        }
-
-        private int countOtherListers(RoutingKey routingKey) {
-            return (int) peersByPosition.values().stream()
-                    .filter(peer -> !equals(peer)
-                            && peer.report != null
-                            && peer.report.skippedPositions().contains(routingKey.position()))
-                    .count();
         }
 
         private void handleReport(@Nullable SessionReport newReport) {

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -19,6 +19,7 @@ import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -38,7 +39,7 @@ final class Reconciler {
     /** Reconciliation carries no proof of work, so above this occupancy a new key must be listed by an honest peer. */
     private static final double MAX_FREE_OCCUPANCY = 0.75;
 
-    /** The rest is left to stores that pay, and to a catch-up, which cannot finish without every saved record. */
+    /** The rest is left to stores that pay, to a catch-up, and to keys whose listers make a save (promise 3). */
     private static final double MAX_REPAIR_OCCUPANCY = 0.9;
 
     private final Environment environment;
@@ -84,7 +85,7 @@ final class Reconciler {
     /**
      * Starts a session.
      *
-     * @param countOtherListers returns how many other peers' latest sessions have skipped a key
+     * @param listerFinder returns the positions of the peers whose latest sessions have skipped a key
      * @param callback gets null if the peer was silent, refused or sent invalid data, or if the local disk failed
      */
     void reconcileRange(
@@ -92,9 +93,9 @@ final class Reconciler {
             Progress progress,
             ReplicaRange range,
             boolean coverageRequested,
-            ToIntFunction<RoutingKey> countOtherListers,
+            Function<RoutingKey, Set<Long>> listerFinder,
             Consumer<@Nullable SessionReport> callback) {
-        new Session(peer, progress, range, coverageRequested, countOtherListers, callback).requestFirstPage();
+        new Session(peer, progress, range, coverageRequested, listerFinder, callback).requestFirstPage();
     }
 
     /** Returns false if {@code reply} announces an attachment that has not arrived. */
@@ -113,7 +114,7 @@ final class Reconciler {
         private final Progress progress;
         private final ReplicaRange range;
         private final boolean coverageRequested;
-        private final ToIntFunction<RoutingKey> countOtherListers;
+        private final Function<RoutingKey, Set<Long>> listerFinder;
         private final Consumer<@Nullable SessionReport> callback;
         private final long startMillis = environment.clock().getMonotonicMillis();
         private final long startWallMillis = environment.clock().getWallTimeMillis();
@@ -135,13 +136,13 @@ final class Reconciler {
                 Progress progress,
                 ReplicaRange range,
                 boolean coverageRequested,
-                ToIntFunction<RoutingKey> countOtherListers,
+                Function<RoutingKey, Set<Long>> listerFinder,
                 Consumer<@Nullable SessionReport> callback) {
             this.peer = peer;
             this.progress = progress;
             this.range = range;
             this.coverageRequested = coverageRequested;
-            this.countOtherListers = countOtherListers;
+            this.listerFinder = listerFinder;
             this.callback = callback;
         }
 
@@ -349,12 +350,16 @@ final class Reconciler {
             if (occupancy < MAX_FREE_OCCUPANCY || !store.isNewKey(routingKey)) {
                 return false;
             }
-            boolean isFull = occupancy >= (coverageRequested ? 1 : MAX_REPAIR_OCCUPANCY);
-            List<Contact> group = membership.getTable().getReplicas(routingKey).closest();
-            if (!isFull && countOtherListers.applyAsInt(routingKey) >= QuorumPolicy.getMaxFaultCount(group)) {
+            Set<Long> listerPositions = new HashSet<>(listerFinder.apply(routingKey));
+            listerPositions.add(peer.getPosition());
+            ReplicaGroups groups = membership.getTable().getReplicas(routingKey);
+            boolean isListedEnough = (coverageRequested || occupancy < MAX_REPAIR_OCCUPANCY)
+                    ? listerPositions.size() > QuorumPolicy.getMaxFaultCount(groups.closest())
+                    : QuorumPolicy.isSave(groups, member -> listerPositions.contains(member.getPosition()));
+            if (occupancy < 1 && isListedEnough) {
                 return false;
             }
-            storeFull |= isFull;
+            storeFull |= occupancy >= 1;
             skipKey(routingKey);
             return true;
         }

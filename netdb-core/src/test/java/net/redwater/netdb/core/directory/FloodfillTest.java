@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
@@ -239,6 +240,39 @@ class FloodfillTest {
         network.advanceTime(100_000);
 
         assertThat(routers.get(2).server.getRecords()).hasSize(DirectoryFixture.MAX_RECORD_COUNT * 3 / 4);
+    }
+
+    @Test
+    void nearlyFullStoreTakesAKeyOnceItsHoldersMakeASave() {
+        DirectoryFixture network = new DirectoryFixture(8);
+        List<DirectoryFixture.Router> routers = network.getClosest();
+        int heldCount = DirectoryFixture.MAX_RECORD_COUNT * 95 / 100;
+        for (int index = 0; index < heldCount; index++) {
+            SignedRecord heldRecord = new TestRecords("held " + index).signAt(nowMillis);
+            routers.forEach(router -> putDurableRecord(network, router, heldRecord));
+        }
+        routers.forEach(DirectoryFixture.Router::restart);
+        network.advanceTime(10_000);
+        routers.subList(1, 8).forEach(router -> router.host.crashProcess());
+        routers.subList(1, 4).forEach(router -> putDurableRecord(network, router, record));
+        routers.subList(1, 4).forEach(DirectoryFixture.Router::restart);
+        network.advanceTime(60_000);
+        assertThat(routers.get(0).server.getRecords()).as("with 3 holders").hasSize(heldCount);
+
+        routers.subList(4, 8).forEach(DirectoryFixture.Router::restart);
+        network.advanceTime(60_000);
+        assertThat(routers.get(0).server.getRecords()).as("with 7 holders").hasSize(heldCount + 1);
+    }
+
+    @Test
+    void reconcilesWhileItsTableIsUnconfirmed() {
+        store(record);
+        fixture.advanceTime(5000);
+        floodfill.tableState = TableState.EXPIRED;
+        floodfill.host.getStorage().eraseTables();
+        floodfill.restart();
+        fixture.advanceTime(45_000);
+        assertThat(floodfill.server.getRecords()).containsKey(fixture.routingKey);
     }
 
     @Test
