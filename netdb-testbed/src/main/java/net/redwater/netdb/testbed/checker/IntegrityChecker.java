@@ -110,7 +110,7 @@ final class IntegrityChecker {
                         || (publishesMayBeLost && mayBeLostInCrash(lookup, previous)));
     }
 
-    /** A publish that is shown a higher version signs its body again (R1). If it then fails, it reports only the first version. */
+    /** A publish that is shown a higher version, or another record of its own, signs again (R1). A failure reports only the first version. */
     private boolean mayHaveSignedAgain(Operation publish, Operation lookup, KeyHistory key) {
         long allowanceMicros = report.measurement().clockAllowanceMicros();
         long maxClockVersion = publish.version()
@@ -122,7 +122,8 @@ final class IntegrityChecker {
                 && publish.bodyChecksum() == lookup.bodyChecksum()
                 && publish.startMicros() <= lookup.endMicros() + allowanceMicros
                 && key.streamPublishes()
-                        .anyMatch(shown -> shown.version() > publish.version()
+                        .anyMatch(shown -> !shown.equals(publish)
+                                && shown.version() >= publish.version()
                                 && shown.startMicros() <= publish.endMicros() + allowanceMicros
                                 && (isSuccessor(lookup.version(), shown.version(), maxClockVersion)
                                         || isSuccessor(

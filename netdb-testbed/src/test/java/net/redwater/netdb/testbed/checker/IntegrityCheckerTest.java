@@ -96,6 +96,14 @@ class IntegrityCheckerTest {
     }
 
     @Test
+    void acceptsOfAFailedPublishOnlyTheVersionAboveATiedOne() {
+        run.addFailedPublish(15, newVersion);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion);
+        addLookupOfUnknownVersion(newVersion + 2, newVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    @Test
     void rejectsAnotherVersionOfAFailedPublishThatNothingSuperseded() {
         run.addFailedPublish(15, newVersion + 5000);
         addLookupOfUnknownVersion(newVersion + 5001, newVersion + 5000);
