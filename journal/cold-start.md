@@ -54,7 +54,8 @@ Four networks of 25 one-core machines, with the first thresholds. Times count fr
 | JDK 17, C1 only | 47% | 50 s |
 | JDK 25 with its AOT cache | 49% | 60 s |
 
-We had expected C1 alone to help, since C2 takes half of the core. It did not, so the launcher keeps both.
+We had expected C1 alone to help, since C2 takes half of the core. It did not, so the launcher keeps both. With the congestion window
+[it does](compiler-options.md).
 
 ## Result
 
@@ -69,3 +70,21 @@ All failures from 30 s on were `BUSY`. There was no wrong answer, and no violati
 missed: 91.7% succeeded. The routers' process had about 0.6 of each core until then, and the virtual network the rest.
 
 The setup of `store-surge.toml` now ends in 3 of 3 runs, after 104, 1,815 and 18,156 refused publishes.
+
+## With the congestion window
+
+The same test on 100 other machines (b8b493c, trap limits), restarted 9 s after the power loss. One run.
+
+| Seconds after the restart | 30 | 40 | 50 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|
+| Lookups failed in the last 5 s | 85% | 70% | 47% | 21% | 6.3% | 1.0% | 0 |
+| Services saved, of 15,000 | 903 | 4,839 | 8,810 | 11,960 | 14,735 | 14,927 | 14,998 |
+
+Of the lookups that ended after 30 s, 72% succeeded, so the target is missed by more than before. Failures now count up to 10 s later,
+since a call waits for its timeout, but that explains only a part. There was no wrong answer, and no violation of promise 3 or 4. The median machine was
+saturated for 60 s, with timers up to 950 ms late. 42,850 publishes failed, in waves 10 to 15 s apart, since all services begin and time out together.
+With C1 only, the same machines recovered in 55 s.
+
+Three of ten restarts on 20 machines (1888e50) did not recover within 65 s. In two that we examined, about a third of the lookups failed 40 to 70 s
+after the restart, on all hosts, while 3 or 4 slow hosts stayed saturated. Each host sent 110 to 200 `NOT_READY` replies a second, and served
+410 lookup queries instead of 280. We suspect that the catch-up waits for the saturated hosts, and that the further queries keep those saturated.

@@ -192,3 +192,35 @@ was the expected 140 datagrams a second per core. Checking took each machine und
 The last run differs from the second round's in its timing, so its lower counts are only a rough comparison. At its end 4% of the lookups
 still failed, mostly with a replica's `BUSY`, and 10 machines were over 100 ms late. Three that we sampled received up to 6,500 datagrams a second.
 We suspect the replicas of popular keys, but a simulated cold start of 100 hosts recovers completely, so this is not traced. The empty machine kept its history for the checker, and lost only its routers' databases.
+
+## Fourth round: with the congestion window
+
+100 one-core machines, JDK 17, a setup of 90 s and commit b8b493c with the launcher's defaults. [compiler-options.md](compiler-options.md) compares
+JVM options, and [cold-start.md](cold-start.md) has the power loss.
+
+### Reserve
+
+`reserve-100.toml`, by the time at which a lookup began:
+
+| Load | Offered, completed successfully a second | Failed | p50, p99 of successes | Datagrams per success | Median machine's CPU |
+|---|---|---|---|---|---|
+| 1x | 3,997, 3,999 | 0 | 506 ms, 786 ms | 25.1 | 47% |
+| 1.5x | 6,006, 5,980 | 0 | 545 ms, 1,360 ms | 24.5 | 63% |
+| 2x | 8,021, 7,987 | 0 | 573 ms, 1,704 ms | 23.9 | 75% |
+| 3x | 11,993, 11,805 | 3,128 | 758 ms, 3,408 ms | 21.1 | 88% |
+| 5x | 20,036, 15,626 | 136,651 | 1,417 ms, 8,520 ms | 19.0 | 96% |
+| 1x, with the full-size top key | 4,017, 4,008 | 0 | 561 ms, 1,180 ms | 23.0 | 44% |
+
+No lookup that began after the overload failed, and no publish. The checker excused all failures but 607, and found no other violation.
+
+### Sybils and the rotation
+
+`redwater.toml` at a tenth, in 200 s, but with all 120 Sybils. Fresh Sybils and the rotation failed nothing, and the p99 was mostly 0.8 to 1.0 s.
+Within 14 s of the arrival of 60 aged Sybils among 250 floodfills, 701 of the run's 800,355 lookups failed, 199 of them for rank 2. For
+10 s each host sent 118 attachments a second instead of 5, and made 551 key agreements instead of 182. The p99 then stayed over 1.5 s.
+
+We had launched these hosts 20 to 35 s late. Their setup became a mass start that saturated all of them for 50 s, and failed 28,000
+publishes. So the run's 4,770 violations of publish availability and 8 of promise 3 say little about the scenario.
+
+A repetition started on time, and lowered C2's priority after 90 s. It failed 19 of 800,364 lookups, 15 of them for rank 2, and 10 publishes,
+none before the aged Sybils. It had 2 violations of promise 1 and one of publish availability. Its p99 was 2,002 ms, 3.0 times the floor.
