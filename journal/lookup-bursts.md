@@ -73,3 +73,6 @@ itself stays 4 s. The initial size stays 8.
 `.ci/suites/lookup-burst` runs 500 lookups per core, up to 4,000. With 2,000 on 4 cores, all four bursts were `FOUND` within 4.1 to 6.0 s.
 A build from before the window fails that check: it found 176 and 286 over HTTP, and 1,605 in Java just after the start. In Java on an idle
 router it found all, twice, and delayed the other identity for up to 3.3 s.
+
+The target is **not yet shown** for this decision. Its only three bursts of 4,000 ended with 2,388\*, 512 and 101 `BUSY`, while a Maven build
+shared the 4 cores. It needs `tools/lookup-burst/run 4000 3` on cores that nothing else uses.
