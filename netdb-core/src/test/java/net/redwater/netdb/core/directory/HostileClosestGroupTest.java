@@ -75,7 +75,7 @@ class HostileClosestGroupTest {
         fixture.assertFound(1, false);
 
         assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
-                .isLessThan(850);
+                .isLessThan(750);
     }
 
     @Test
