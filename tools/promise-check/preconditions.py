@@ -141,13 +141,17 @@ def find_replaced_stores(
     }
 
 
-def find_removal_faults(history: History, time: float) -> list[Fault]:
-    """Returns the faults in effect at `time` that outlast the removal timeout."""
+def find_absent_sources(history: History, returning: Fault) -> list[Fault]:
+    """Returns the faults that have outlasted the removal timeout when `returning` ends.
+    A restarted router needs its sources at once (R7), so later timeouts count too."""
+    time = returning.end_time
+    is_restart = returning.kind.startswith("kill_") or returning.kind == "forge"
     return [
         fault
         for fault in history.faults
         if fault.start_time <= time < fault.end_time
-        and fault.end_time - fault.start_time >= REMOVAL_TIMEOUT_SECONDS
+        and (fault.end_time if is_restart else time) - fault.start_time
+        >= REMOVAL_TIMEOUT_SECONDS
     ]
 
 

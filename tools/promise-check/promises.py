@@ -10,9 +10,9 @@ from history import GROUP_SIZE, History, Operation, Placement, Snapshot
 from preconditions import (
     MAX_FAULTY_REPLICAS,
     are_both_groups_available,
+    find_absent_sources,
     find_faulty_routers,
     find_partition,
-    find_removal_faults,
     find_replaced_stores,
     find_unhealthy_routers,
     find_unlisted_routers,
@@ -186,7 +186,7 @@ def check_router_recovers(history: History) -> Iterator[Verdict]:
     """R7: a router that returns has caught up within promise 3's 60 s, counted from
     the return of its sources if enough for a save were away for that long."""
     for fault in history.faults:
-        removed = find_removal_faults(history, fault.end_time)
+        removed = find_absent_sources(history, fault)
         start_time = fault.end_time
         if len(removed) >= SAVE_QUORUM:
             start_time = max(start_time, *(each.end_time for each in removed))

@@ -206,6 +206,11 @@ class PromisesTest(unittest.TestCase):
         replica.recovery_seconds = 151
         self.assert_failed_checks(promises.check_router_recovers)
 
+    def test_paused_replica_must_recover_without_waiting_for_sources(self) -> None:
+        self.history.faults = [Fault(index, "pause", 100, 200) for index in range(4)]
+        self.history.faults.append(Fault(7, "pause", 100, 110, recovery_seconds=61))
+        self.assert_failed_checks(promises.check_router_recovers)
+
     def test_save_of_cut_off_publisher_must_spread_after_partition(self) -> None:
         self.history.snapshots = [create_snapshot(70, 5)]
         self.history.faults = [Fault(8, "partition", 2, 66)]

@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.List;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.plan.ServiceKeys;
@@ -61,7 +62,10 @@ final class AvailabilityChecker {
 
     /** A key has to be rejected once a later delegation has published (R1). */
     private boolean isRetiredKeyRejection(Operation publish) {
+        // A history keeps only a router's first messages.
         return publish.outcome() == Outcome.REJECTED
+                && (publish.message().isEmpty()
+                        || publish.message().equals(RejectionReason.DELEGATION_SUPERSEDED.name()))
                 && truth.getKeyHistory(publish.key())
                         .streamPublishes()
                         .anyMatch(other -> ServiceKeys.isLaterDelegation(other.version(), publish.version())
@@ -100,7 +104,7 @@ final class AvailabilityChecker {
         long startMicros = publish.startMicros() - allowanceMicros;
         long endMicros = publish.endMicros() + allowanceMicros;
         // A replica that has not caught up cannot tell whether a delegation is retired (R7).
-        if (ServiceKeys.isDelegatedVersion(publish.version()) && !canAnswer(replicas, publish)) {
+        if (!publish.isAnswer() && ServiceKeys.isDelegatedVersion(publish.version()) && !canAnswer(replicas, publish)) {
             return false;
         }
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(

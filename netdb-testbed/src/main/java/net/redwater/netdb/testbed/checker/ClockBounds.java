@@ -33,8 +33,10 @@ record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifet
      * tolerated error. A publisher's clock that is far behind understates the expiry, so the true time of {@code publish} counts too.
      */
     boolean isExpired(Operation lookup, @Nullable Operation publish) {
-        long trueExpiryMillis = Math.max(
-                lookup.expiresAtMillis(), publish == null ? 0 : publish.startMicros() / 1000 + serviceLifetimeMillis);
+        long lifetimeEndMillis = publish == null ? 0 : publish.startMicros() / 1000 + serviceLifetimeMillis;
+        long trueExpiryMillis = lifetimeEndMillis - lookup.expiresAtMillis() > maxErrorMillis
+                ? lifetimeEndMillis
+                : lookup.expiresAtMillis();
         return lookup.expiresAtMillis() < lookup.getEndWallTimeMillis()
                 || trueExpiryMillis < lookup.endMicros() / 1000 - maxErrorMillis;
     }

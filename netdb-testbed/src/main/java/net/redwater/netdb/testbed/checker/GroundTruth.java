@@ -124,9 +124,19 @@ final class GroundTruth {
 
     /** Returns whether a majority's clock error may have dated the record of {@code publish} beyond the skew after {@code wallMillis}. */
     boolean isFutureDated(Operation publish, long wallMillis) {
-        return (publish.getEndWallTimeMillis() > wallMillis + clockBounds.maxErrorMillis()
-                        || spansClockCorrection(publish))
+        return getMaxSigningTimeMillis(publish) > wallMillis + clockBounds.maxErrorMillis()
                 && sharesMajorityClockError(publish);
+    }
+
+    /** Returns the latest time that the clock showed during {@code publish}. The history has only the offset at its end. */
+    private long getMaxSigningTimeMillis(Operation publish) {
+        return publish.getEndWallTimeMillis()
+                + getRouter(publish.routerIndex()).faults().stream()
+                        .filter(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                                && publish.startMicros() <= fault.untilMicros()
+                                && fault.untilMicros() <= publish.endMicros())
+                        .mapToLong(fault -> Math.max(0, fault.clockStepMillis()))
+                        .sum();
     }
 
     /** Returns whether its router's wrong clock is corrected during {@code publish}. The history then lacks the time by which it signed. */

@@ -96,9 +96,10 @@ final class KeyHistory {
     @Nullable
     Operation retainIfLive(@Nullable Operation save, Operation lookup, GroundTruth truth) {
         ClockBounds clocks = truth.getClockBounds();
-        long cutoffMillis = !lookup.isFound() && truth.sharesMajorityClockError(lookup)
-                ? Math.max(clocks.getExpiryCutoffMillis(lookup), lookup.getEndWallTimeMillis())
-                : clocks.getExpiryCutoffMillis(lookup);
+        long cutoffMillis =
+                !lookup.isFound() && lookup.outcome() != Outcome.REJECTED && truth.sharesMajorityClockError(lookup)
+                        ? Math.max(clocks.getExpiryCutoffMillis(lookup), lookup.getEndWallTimeMillis())
+                        : clocks.getExpiryCutoffMillis(lookup);
         if (save == null || save.expiresAtMillis() <= cutoffMillis) {
             return null;
         }

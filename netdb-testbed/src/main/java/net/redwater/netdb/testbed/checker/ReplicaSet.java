@@ -30,7 +30,21 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                 && (fault.kind().replacesDisk()
                         ? !holdsInBothGroups(group -> group.hasTolerableFaults(
                                 fault.untilMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS))
-                        : isKeptDiskBlocked(truth, fault.untilMicros())));
+                        : isKeptDiskBlocked(truth, fault.untilMicros()) && !haveSourcesReturned(truth, startMicros)));
+    }
+
+    /**
+     * Returns whether fewer than a third of each group have been faulty for the time of a catch-up before {@code timeMicros}. That
+     * suffices only if no replica has lost its disk or been removed since the last recovery.
+     */
+    private boolean haveSourcesReturned(GroundTruth truth, long timeMicros) {
+        long recoveryMicros = findLastRecovery(timeMicros);
+        return holdsInBothGroups(group -> group.hasTolerableFaults(timeMicros - CATCH_UP_MICROS, timeMicros))
+                && streamMembers(timeMicros)
+                        .map(member -> truth.getRouter(member.index()))
+                        .noneMatch(replica -> replica.losesDisk(recoveryMicros, timeMicros)
+                                || replica.removals().possible().stream()
+                                        .anyMatch(removal -> removal.overlaps(recoveryMicros, timeMicros)));
     }
 
     /** Replicas that restart with their disks are sources for each other, and a restart of the network needs no senior. */

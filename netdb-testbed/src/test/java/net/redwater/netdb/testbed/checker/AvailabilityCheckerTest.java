@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +123,52 @@ class AvailabilityCheckerTest {
         run.addLookup(310, UNAVAILABLE);
 
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
+    void excusesNoWrongAnswerForASaveJustAfterARemoval() {
+        run.setSeniors(0, 1, 2, 3, 4, 5, 6, 7);
+        run.addFault(PAUSED, 10, 400, 0, 1, 2, 3, 4);
+        run.addSave(170, false);
+        run.addLookup(180, new OperationResult.NotFound(false));
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+        assertThat(run.countFindings(FindingKind.WRONG_ANSWER)).isOne();
+    }
+
+    @Test
+    void excusesNoRefusalOfASaveJustAfterTheRemovalOfLessThanHalfOfTheClosest() {
+        run.setSeniors(0, 1, 2, 3, 4, 5, 6, 7);
+        run.addFault(PAUSED, 10, 400, 0, 1, 2);
+        run.addSave(170, false);
+        run.addLookup(180, UNAVAILABLE);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void excusesRestartedReplicasWithKeptDisksOnlyUntilTheirSourcesReturn() {
+        run.setSeniors(16, 17, 18, 19, 20, 21, 22, 23);
+        run.addSave(1, true);
+        run.addFault(PAUSED, 10, 300, 16);
+        run.addFault(PAUSED, 10, 30, 17, 18);
+        run.addFault(FaultInterval.Kind.CRASHED, 11, 12, 0, 1, 2, 3);
+        run.addLookup(39, UNAVAILABLE);
+        run.addLookup(41, UNAVAILABLE);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
+    void excusesOnlyTheRejectionOfARetiredKeyAsSuperseded() {
+        long retiredVersion = 1L << 51;
+        long currentVersion = retiredVersion + 2 * Delegation.CLOCK_VERSION_COUNT;
+        run.addPublish(
+                20, currentVersion, new OperationResult.Saved(SyntheticRecords.createRecord(currentVersion), true));
+        run.addPublish(30, retiredVersion, new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
+        run.addPublish(40, retiredVersion + 1, new OperationResult.Rejected(RejectionReason.EXPIRED));
+
+        assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isOne();
     }
 
     @Test

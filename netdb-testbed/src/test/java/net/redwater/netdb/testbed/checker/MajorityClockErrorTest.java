@@ -1,0 +1,68 @@
+package net.redwater.netdb.testbed.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.testbed.history.SyntheticRecords;
+import net.redwater.netdb.testbed.report.FindingKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The limits of what a clock error that half of the floodfills share excuses. */
+class MajorityClockErrorTest {
+    private static final OperationResult UNAVAILABLE = new OperationResult.Unavailable("timeout");
+
+    private final SyntheticRun run = new SyntheticRun();
+
+    @ParameterizedTest
+    @CsvSource({"12, 0", "11, 1"})
+    void excusesNotFoundOnlyIfHalfOfTheFloodfillsShareTheReadersError(int floodfillCount, int wrongAnswerCount) {
+        run.addSave(1, true);
+        stepClocks(SyntheticRun.READER, floodfillCount, 3600);
+        run.setReaderClockOffset(3600);
+        run.addLookup(15, new OperationResult.NotFound(true));
+
+        assertThat(run.countFindings(FindingKind.WRONG_ANSWER)).isEqualTo(wrongAnswerCount);
+    }
+
+    @Test
+    void excusesNoRejection() {
+        run.addSave(1, true);
+        stepClocks(SyntheticRun.READER, 12, 3600);
+        run.setReaderClockOffset(3600);
+        run.addLookup(15, new OperationResult.Rejected(RejectionReason.EXPIRED));
+
+        assertThat(run.countFindings(FindingKind.WRONG_ANSWER)).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"120, 60, 0", "120, 90, 1", "-120, 60, 1"})
+    void excusesAFailureOnlyWhileAVersionSignedAtTheCorrectionMayBeFutureDated(
+            int stepSeconds, int lookupSecond, int violationCount) {
+        stepClocks(SyntheticRun.PUBLISHER, 12, stepSeconds);
+        run.addSave(20, true);
+        run.addLookup(lookupSecond, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
+    @Test
+    void extendsNoExpiryForAPublisherWithinTheToleratedError() {
+        long version = SyntheticRun.toMicros(20 - 30) / 1000;
+        run.addPublish(20, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
+        run.setReaderClockOffset(-3700);
+        run.addLookup(708.5, SyntheticRecords.createFound(version, true));
+        run.addLookup(709.5, SyntheticRecords.createFound(version, true));
+
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isOne();
+    }
+
+    /** Steps the clocks of a router and of the first floodfills from 10 s until 20 s. */
+    private void stepClocks(int routerIndex, int floodfillCount, int stepSeconds) {
+        run.addClockStep(stepSeconds, 10, 20, routerIndex);
+        run.addClockStep(stepSeconds, 10, 20, IntStream.range(0, floodfillCount).toArray());
+    }
+}
