@@ -4,6 +4,8 @@ The counting quorums and the five overload mechanisms deleted behavior that faul
 gained excuses. Either can hide a defect. A model that wrote none of the changes read every changed test and scenario since
 `a3fc785`, and asked whether the design forces each change, and nothing wider.
 
+The first two sections are that review. [A second one](#the-second-review) restored what it could, and read the changes since `153d6e8`.
+
 ## Tests
 
 | Tests | Verdict |
@@ -32,7 +34,8 @@ Seed 153 reported a refusal 11 s after a publish began, and soon after the remov
 cannot tell such a version from a replayed one. The checker allowed for that after a disk loss, but not after a removal. The same reviewer
 agreed that the checker was wrong, and that the correction excuses no wrong answer, but found it too wide: it applied to any save. It
 now applies only if a removal can fall within a clock skew before the save, as the reviewer proposed. Of the four proposed tests, the
-excused refusal and the later save are written.
+excused refusal and the later save were written first. The other two were not recorded. A later reviewer chose the remaining limits of
+the excuse: it covers no wrong answer, and no removal of less than half of the closest.
 
 ## Excuses
 
@@ -59,3 +62,81 @@ These stay:
 | A reader that is cut off with a minority | Checked for 60 s, as in 0.1.0, although 90 s are promised: from then on the checker counts the other side's table too. |
 | Overload | The promises allow `BUSY` under overload, and the rule trusts no router. But 70% is not saturation, 13% of the relays make a third of the tunnels, and a run that is saturated at its lowest load excuses every `BUSY`. Read `overload_refusals` next to a count of 0 violations. |
 | Overload before the steady load, by usage alone | Added in this review: the load factor does not describe joins, first publishes and cold code. |
+
+## The second review
+
+A model that wrote no product code ran each weakened test in its old form against the congestion window, and then read every test, promise-check
+rule and checker excuse that had changed since `153d6e8`. It wrote the goodput floor and the rule for impaired hosts itself, so those two have had no review.
+
+### Weakened tests, run in their old form
+
+| Test | Old form | Now |
+|---|---|---|
+| `ProcessorOverloadTest`, under 2% failures at 2.5 times the load | No failure, but the median is 522 ms, and the old test required over 700 as proof of saturation. | Kept. Both old assertions are made at 3 times the load: 774 ms, and 28 failures of 9,622. |
+| `batchThatTimesOutGetsNoSecondRound…` | Passes. | Restored, with its lower bound of 1,000 ms. |
+| `replicasThatRefuseABatchAreNotAskedAgain` | Fails: 8 of 12 replicas are asked, since the round ends once no quorum is possible. | The weakened form allowed 8 to 12 queries, so also 4 repeated ones. It now asserts that no replica is asked twice, and at least half of each group once. |
+| `closestGroupServesALiveRecordWhileNoTableCanBeRefreshed` | Fails with `UNAVAILABLE`. | Forced by R7: 6 restarted replicas cannot tell kept disks from old ones. The old schedule runs with both, and expects `UNAVAILABLE`, and the newest version 5 s after the others return. |
+| Stalling proxies, a second request within 600 ms | Fails. | Forced by O1, which forbids that duplicate. It asserts one request at 500 ms and two at 1,000. |
+| A new tunnel's first repair | Passes on all 6 links. | A new test has the old limit of 150 ms, without the 20 earlier requests. |
+| Aged Sybils' activation | The old workload cannot occur. | `SybilAdmissionTest` lets the membership protocol admit 8 Sybils that drop or are stale. No lookup fails. |
+| Process tests that repeated after `BUSY` | | None repeats. |
+| `TunnelUpkeepTest`, one draw below 35 | One of the 8 draws is 36. | Unchanged: a mean of 8 below 28 rejects more than one draw below 35 does. |
+| `ProxyFallbackTest`, 3 replicas asked in two lookups | **Fails:** 6 in each lookup. | **Not restored.** It needs the deleted saturation memory. The bound falls from 8 to 6. It limits a cost, with all proxies silent. |
+| `UplinkRateEstimatorTest`, a queue below 500 ms | **Fails:** 523 ms. | **Not restored.** The limit stays at 600. |
+
+The lags and delays that follow policy constants are unchanged.
+
+### Tests changed since `153d6e8`
+
+| Test | Verdict |
+|---|---|
+| `ProcessorOverloadTest`: a median below 1,500 ms for 1,000 | Forced by O3; it is 1,335. But goodput was counted by start, where a backlog flatters it (1,597 a second for 1,007), against a "peak" below saturation. It is now counted by completion, against 3 times the load, with no violation allowed. |
+| `LookupOverloadTest`: usual latency from 10 s after a surge, for 3 s | Forced: calls wait for up to 9.3 s. Lookups from 3 s on must still all be `FOUND`. |
+| `BusyClientTest`: at most 60 attempts for 110 to 121, and any `BUSY` | Wider. Its 100 calls share one key, so it measured sharing. A new test has 100 keys and the old limit of 121, and the old one asserts the delays again. |
+| `ClientTest.slowLookup…` | Forced, but it no longer reaches the version memory: the later call's answer ends the earlier call. A new test delays the later call instead. That one now takes a retry, because records are no longer retained for pending lookups. |
+| `ClientTest`: a future-dated record is `UNAVAILABLE`, not `REJECTED` | Forced: the reader's clock may be the wrong one. It is still never returned. |
+| `OperationQueueTest`, deleted | Forced: its class is gone, and O3 forbids its early refusals. `AttemptQueueTest` and `LookupBurstTest` cover bursts, pressure and recovery. Convergence below one operation in progress is gone with the window's minimum of 4. |
+| `ReferralPolicyTest` | Exact values that follow the capacity formula. As strict. |
+| `HostileClosestGroupTest`: one hedge within 850 ms for 750 | Wider: the hedge delay rose by 50 ms. Now 800. |
+| `SessionTest`: no new key after 10 minutes | Forced: a floodfill's direct queries are authenticated by its own key. Theft of that key now decrypts its recorded queries too. |
+| `ReplayTest` | Stricter: 6 million fingerprints for 4.3, and a flood. |
+| `StandbyTest`: a primary learns that it was superseded at its next update | A changed workload. The old one passed by the phase of a periodic lookup, and the documented bound is 10 minutes before and after. A second test has the old schedule and that bound. |
+| `ClockFaultTest`: `NOT_FOUND` 2 minutes later | Forced: the record is live by the reader's system clock until then. It is still never returned. |
+| `ClockComparisonTest` | Stricter: a third confirms a time only with verified clocks. |
+| `FloodfillTest`: a first release's disk needs a catch-up; answers compared without their time | The first is forced by R7. The second was wider, and the time is now asserted. |
+| `StoreOverloadTest`: `NOT_READY` for a key that only peers hold | Forced: after a rollback, "no record" would be wrong. |
+| `ReplicationModelTest` | Stricter: the same 11 scenarios with rollbacks and clock steps, and one more. It skips states in which a rollback leaves under a third of a group with the save, which no replica can detect. The search still finds a stale read without each rule. |
+
+Writing the test with 100 keys led to a defect. Of 5 overlapping calls for a key whose replicas were silent, one ended `BUSY` on an idle
+network, because an earlier call of a shared operation ended on the timer of its wait.
+
+### Excuses changed since `153d6e8`
+
+Unless stated, each narrowing has a unit test that fails on the wider rule. In 250 random scenarios of the 11 patterns that use them,
+two failed (268 and 752), and neither depends on a narrowing.
+
+| Excuse | Verdict |
+|---|---|
+| A restart with a kept disk may have no source (`ReplicaSet`) | Forced by R7, but it lasted until every replica had recovered, so one dead replica prolonged it. **Narrowed:** it ends 10 s after fewer than a third of each group are faulty, unless a disk was lost or a replica removed. |
+| A delegated key's publish needs caught-up replicas (`AvailabilityChecker`) | Forced by R7. **Narrowed** to `BUSY` and `UNAVAILABLE`, without a test of its own. |
+| A retired key is rejected | Forced by R1, but any reason passed. **Narrowed** to `DELEGATION_SUPERSEDED`. |
+| Expiry by a clock error that the reader shares with half of the floodfills | Forced: no router can detect it. **Narrowed:** it excuses no `REJECTED`. |
+| A publish that spans the end of a majority's step may be future-dated | It applied to backward steps too, and without end. **Narrowed** to the time that the step can have added. |
+| Promise 2 counts a lifetime from the true time of the publish | Forced for a publisher whose clock is far behind, but it applied to all. **Narrowed** to those beyond the tolerated error. |
+| Promise 2 allows 32 skipped versions | Forced by R1, and only for a version that a stopped publisher could not record. |
+| `UNAVAILABLE` for a reader that has accepted a lost version | Forced by promise 2. It applies only outside promise 1. |
+| Disks lost before a removal count as "no source" | Forced by R7, and only for refusals with a removal just before the save. |
+| `AnswerChecker`; promise 4 | Stricter: a rollback is undetectable only below a third of each group, a retired key's `SAVED` is wrong, and no fast clock excuses a deletion. |
+| promise-check: `check_router_recovers` waits for sources that will be away for 60 s | Forced for a restart, but it applied to pauses and partitions too. **Narrowed** to restarts. Only its unit tests were run. |
+| promise-check: a recovery timeout of 240 s for 120 | It only ends the harness's wait. The verdict keeps its 60 s. |
+
+### The overload excuse
+
+| Rule | Reason |
+|---|---|
+| Goodput is at least half of that at the lowest load, by completion time and for each type of call | Overload explains refusing what exceeds the capacity, not losing the capacity. `DefectDetectionTest` has floodfills that refuse everything after they have lagged. |
+| The goodput at the lowest load counts as at least a tenth of that load | A run that never answers would otherwise have a floor of 0. |
+| A call ends within 10 s of the overload, and the overload began at least 3 s before that | A call now waits for 9.3 s, so any overlap would have excused 22 s around one overloaded second. |
+
+The first 40 surge seeds pass, with 4,776 excused refusals. Half is a first guess: a floor of 90% of the peak would turn a speed target into a
+promise, and the peak is unknown in most runs. In a run on several hosts each host has its own floor.
