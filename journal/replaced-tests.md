@@ -66,7 +66,7 @@ These stay:
 ## The second review
 
 A model that wrote no product code ran each weakened test in its old form against the congestion window, and then read every test, promise-check
-rule and checker excuse that had changed since `153d6e8`. It wrote the goodput floor and the rule for impaired hosts itself, so those two have had no review.
+rule and checker excuse that had changed between `153d6e8` and `77294c2`. It wrote the goodput floor and the rule for impaired hosts itself, so those two have had no review.
 
 ### Weakened tests, run in their old form
 
@@ -106,14 +106,18 @@ The lags and delays that follow policy constants are unchanged.
 | `FloodfillTest`: a first release's disk needs a catch-up; answers compared without their time | The first is forced by R7. The second was wider, and the time is now asserted. |
 | `StoreOverloadTest`: `NOT_READY` for a key that only peers hold | Forced: after a rollback, "no record" would be wrong. |
 | `ReplicationModelTest` | Stricter: the same 11 scenarios with rollbacks and clock steps, and one more. It skips states in which a rollback leaves under a third of a group with the save, which no replica can detect. The search still finds a stale read without each rule. |
+| `ReplicationModel`: a catch-up no longer waits for an outstanding acknowledgment | Forced by slow saves. The search now covers more orders, and the new rule, which leaves that catch-up's sources out of the save, needs a counterexample of its own. |
+| `IsolationTest`: replies are too late above `PathDelay.MAX_MILLIS`, not at 1.7 to 3.5 s | Forced: such a path now works. A second test keeps the old delays, with a lower limit on queries. |
+| `FloodfillTest`: any `Stored` | Forced: the reply has gained a flag. |
+| `SlowPathTest` repeats a publish up to twice, also when all links are slow | It does so only where a tunnel must be built first, and only after a result that names latency. That such a publish cannot fit into 10 s was not verified. |
 
-Writing the test with 100 keys led to a defect. Of 5 overlapping calls for a key whose replicas were silent, one ended `BUSY` on an idle
+Reading `BusyClientTest`'s changed results led to a defect. Of 5 overlapping calls for a key whose replicas were silent, one ended `BUSY` on an idle
 network, because an earlier call of a shared operation ended on the timer of its wait.
 
 ### Excuses changed since `153d6e8`
 
 Unless stated, each narrowing has a unit test that fails on the wider rule. In 250 random scenarios of the 11 patterns that use them,
-two failed (268 and 752), and neither depends on a narrowing.
+two failed (268 and 752), and neither depends on a narrowing. That run predates the two narrowings for clock side effects and `BUSY`.
 
 | Excuse | Verdict |
 |---|---|
@@ -124,8 +128,12 @@ two failed (268 and 752), and neither depends on a narrowing.
 | A publish that spans the end of a majority's step may be future-dated | It applied to backward steps too, and without end. **Narrowed** to the time that the step can have added. |
 | Promise 2 counts a lifetime from the true time of the publish | Forced for a publisher whose clock is far behind, but it applied to all. **Narrowed** to those beyond the tolerated error. |
 | Promise 2 allows 32 skipped versions | Forced by R1, and only for a version that a stopped publisher could not record. |
-| `UNAVAILABLE` for a reader that has accepted a lost version | Forced by promise 2. It applies only outside promise 1. |
+| `UNAVAILABLE` for a reader that has accepted a lost version | Forced by promise 2. It applies only outside promise 1. It was then widened to `BUSY`, which would have hidden the defect above. **Narrowed** to `UNAVAILABLE` again. |
 | Disks lost before a removal count as "no source" | Forced by R7, and only for refusals with a removal just before the save. |
+| A tolerated clock advance that a third of the floodfills share counts as a suspend; a replica that restarts meanwhile refuses early queries | Forced for failed calls by R8 and R13, although no clock leaves the tolerated skew. It also suspended promise 3 for 60 s. **Narrowed** to failed calls. |
+| A router that starts on a majority's wrong time refuses keys of another epoch, for one retention | Forced: it cannot tell the correction from a step. Only `UNAVAILABLE`, and only in the step's direction. |
+| A router that starts among wrong clocks has no verified time | Forced by the quorum for clocks, and only for failed calls. |
+| No tunnel while half of the floodfills and half of the relays have a wrong clock | Wider than a proof: at half, one path in eight still works. Left as it is; it excuses only failed calls, under a majority's error. |
 | `AnswerChecker`; promise 4 | Stricter: a rollback is undetectable only below a third of each group, a retired key's `SAVED` is wrong, and no fast clock excuses a deletion. |
 | promise-check: `check_router_recovers` waits for sources that will be away for 60 s | Forced for a restart, but it applied to pauses and partitions too. **Narrowed** to restarts. Only its unit tests were run. |
 | promise-check: a recovery timeout of 240 s for 120 | It only ends the harness's wait. The verdict keeps its 60 s. |

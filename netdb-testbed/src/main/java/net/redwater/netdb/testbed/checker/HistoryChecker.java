@@ -102,7 +102,7 @@ public final class HistoryChecker {
         answers.checkLookup(lookup, key);
         boolean overloaded = overload.excusesLookup(lookup, () -> key.getReplicaSets(lookup));
         // Promise 2 forbids any answer to a reader that has seen a version which the replicas have lost since.
-        boolean acceptedVersionLost = (lookup.outcome() == Outcome.UNAVAILABLE || lookup.outcome() == Outcome.BUSY)
+        boolean acceptedVersionLost = lookup.outcome() == Outcome.UNAVAILABLE
                 && integrity
                         .streamAcceptedPublishes(lookup, key)
                         .anyMatch(publish -> answers.isSaveLost(lookup, publish, key));

@@ -68,7 +68,8 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         for (Acknowledgment acknowledgment : acknowledgmentsByPosition.values()) {
             checkDurability(acknowledgment, snapshot.apply(acknowledgment.neighborhood()));
         }
-        if (!replica.isFaulty(timeMicros - CONVERGENCE_MICROS, timeMicros)) {
+        if (!replica.hasFault(fault ->
+                !fault.kind().isClockSideEffect() && fault.overlaps(timeMicros - CONVERGENCE_MICROS, timeMicros))) {
             for (PlacementIndex.Entry entry : placements.getEntries(replica.index())) {
                 checkConvergence(entry.key(), snapshot.apply(entry.neighborhood()));
             }

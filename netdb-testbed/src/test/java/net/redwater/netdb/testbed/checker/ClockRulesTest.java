@@ -112,7 +112,9 @@ class ClockRulesTest {
         run.addLookup(50, UNAVAILABLE);
         run.addLookup(60, new OperationResult.Busy(100));
 
-        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(2L * expectedViolationCount);
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY))
+                .as("BUSY is never excused")
+                .isEqualTo(1L + expectedViolationCount);
     }
 
     @ParameterizedTest

@@ -25,6 +25,14 @@ class ReplicaCheckerTest {
     }
 
     @Test
+    void sideEffectOfAToleratedClockStepDoesNotExtendTheSixtySeconds() {
+        run.addFault(FaultInterval.Kind.APPARENT_SUSPEND, 50, 50, 0);
+        run.addSnapshot(71, 0, oldVersion);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
     void requiresTheRecordOnOldAndNewReplicasAcrossARotationButNotOnOthers() {
         run.addSave(SyntheticRun.ROTATION_SECOND - 1, true);
         run.addSnapshot(SyntheticRun.ROTATION_SECOND + 60, 0, newVersion);
