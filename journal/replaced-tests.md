@@ -66,7 +66,7 @@ These stay:
 ## The second review
 
 A model that wrote no product code ran each weakened test in its old form against the congestion window, and then read every test, promise-check
-rule and checker excuse that had changed between `153d6e8` and `77294c2`. It wrote the goodput floor and the rule for impaired hosts itself, so those two have had no review.
+rule and checker excuse that had changed between `153d6e8` and `14d9569`. It wrote the goodput floor and the rule for impaired hosts itself, so those two have had no review.
 
 ### Weakened tests, run in their old form
 
@@ -93,11 +93,11 @@ The lags and delays that follow policy constants are unchanged.
 | `ProcessorOverloadTest`: a median below 1,500 ms for 1,000 | Forced by O3; it is 1,335. But goodput was counted by start, where a backlog flatters it (1,597 a second for 1,007), against a "peak" below saturation. It is now counted by completion, against 3 times the load, with no violation allowed. |
 | `LookupOverloadTest`: usual latency from 10 s after a surge, for 3 s | Forced: calls wait for up to 9.3 s. Lookups from 3 s on must still all be `FOUND`. |
 | `BusyClientTest`: at most 60 attempts for 110 to 121, and any `BUSY` | Wider. Its 100 calls share one key, so it measured sharing. A new test has 100 keys and the old limit of 121, and the old one asserts the delays again. |
-| `ClientTest.slowLookup…` | Forced, but it no longer reaches the version memory: the later call's answer ends the earlier call. A new test delays the later call instead. That one now takes a retry, because records are no longer retained for pending lookups. |
+| `ClientTest.slowLookup…` | Forced, but it no longer reaches the version memory: the later call's answer ends the earlier call. A new test delays the later call instead. It showed that records were no longer retained for pending lookups, which cost a retry. They are again. |
 | `ClientTest`: a future-dated record is `UNAVAILABLE`, not `REJECTED` | Forced: the reader's clock may be the wrong one. It is still never returned. |
 | `OperationQueueTest`, deleted | Forced: its class is gone, and O3 forbids its early refusals. `AttemptQueueTest` and `LookupBurstTest` cover bursts, pressure and recovery. Convergence below one operation in progress is gone with the window's minimum of 4. |
 | `ReferralPolicyTest` | Exact values that follow the capacity formula. As strict. |
-| `HostileClosestGroupTest`: one hedge within 850 ms for 750 | Wider: the hedge delay rose by 50 ms. Now 800. |
+| `HostileClosestGroupTest`: one hedge within 850 ms for 750 | Wider: the hedge delay rose by only 50 ms. The limit is 750 again. |
 | `SessionTest`: no new key after 10 minutes | Forced: a floodfill's direct queries are authenticated by its own key. Theft of that key now decrypts its recorded queries too. |
 | `ReplayTest` | Stricter: 6 million fingerprints for 4.3, and a flood. |
 | `StandbyTest`: a primary learns that it was superseded at its next update | A changed workload. The old one passed by the phase of a periodic lookup, and the documented bound is 10 minutes before and after. A second test has the old schedule and that bound. |
@@ -108,16 +108,18 @@ The lags and delays that follow policy constants are unchanged.
 | `ReplicationModelTest` | Stricter: the same 11 scenarios with rollbacks and clock steps, and one more. It skips states in which a rollback leaves under a third of a group with the save, which no replica can detect. The search still finds a stale read without each rule. |
 | `ReplicationModel`: a catch-up no longer waits for an outstanding acknowledgment | Forced by slow saves. The search now covers more orders, and the new rule, which leaves that catch-up's sources out of the save, needs a counterexample of its own. |
 | `IsolationTest`: replies are too late above `PathDelay.MAX_MILLIS`, not at 1.7 to 3.5 s | Forced: such a path now works. A second test keeps the old delays, with a lower limit on queries. |
+| `SharedLookupTest`: a call ends after 8.3 to 9.3 s, not at 9.3 | The cost of the fix below: a call that shares an operation may end up to 1 s early. It has had 8.3 s, and none is late. |
+| `AttemptQueueTest`: 4 rounds under pressure for 2, and 5 rounds of refusals for 6 | They follow the window's changed decrease, and still reach its minimum. |
 | `FloodfillTest`: any `Stored` | Forced: the reply has gained a flag. |
 | `SlowPathTest` repeats a publish up to twice, also when all links are slow | It does so only where a tunnel must be built first, and only after a result that names latency. That such a publish cannot fit into 10 s was not verified. |
 
 Reading `BusyClientTest`'s changed results led to a defect. Of 5 overlapping calls for a key whose replicas were silent, one ended `BUSY` on an idle
-network, because an earlier call of a shared operation ended on the timer of its wait.
+network, because an earlier call of a shared operation ended on the timer of its wait. That is fixed, and has its test.
 
 ### Excuses changed since `153d6e8`
 
 Unless stated, each narrowing has a unit test that fails on the wider rule. In 250 random scenarios of the 11 patterns that use them,
-two failed (268 and 752), and neither depends on a narrowing. That run predates the two narrowings for clock side effects and `BUSY`.
+two failed (268 and 752), and neither depends on a narrowing. After the later narrowings for clock side effects and `BUSY`, 80 scenarios with shared clock steps passed, those two included.
 
 | Excuse | Verdict |
 |---|---|
@@ -128,6 +130,7 @@ two failed (268 and 752), and neither depends on a narrowing. That run predates 
 | A publish that spans the end of a majority's step may be future-dated | It applied to backward steps too, and without end. **Narrowed** to the time that the step can have added. |
 | Promise 2 counts a lifetime from the true time of the publish | Forced for a publisher whose clock is far behind, but it applied to all. **Narrowed** to those beyond the tolerated error. |
 | Promise 2 allows 32 skipped versions | Forced by R1, and only for a version that a stopped publisher could not record. |
+| Promise 2 allows a version signed again after a tie | Forced by R1, and only for the next version of a failed publish with the same body. |
 | `UNAVAILABLE` for a reader that has accepted a lost version | Forced by promise 2. It applies only outside promise 1. It was then widened to `BUSY`, which would have hidden the defect above. **Narrowed** to `UNAVAILABLE` again. |
 | Disks lost before a removal count as "no source" | Forced by R7, and only for refusals with a removal just before the save. |
 | A tolerated clock advance that a third of the floodfills share counts as a suspend; a replica that restarts meanwhile refuses early queries | Forced for failed calls by R8 and R13, although no clock leaves the tolerated skew. It also suspended promise 3 for 60 s. **Narrowed** to failed calls. |
