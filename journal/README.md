@@ -9,15 +9,31 @@ each decision; [docs](../docs) has the current ones.
 - [Counting quorums, and one owner of retries](client-state-machines.md)
 - [Catch-up is decided per key](catch-up-per-key.md)
 - [When a replica's answer counts](replica-gaps.md)
+- [Any restart may be a rollback](restart-as-rollback.md)
+- [A late publish does not close a gap](readiness-by-version.md)
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
 - [The last relay asks the fastest quorum](fastest-quorum.md)
 - [One ephemeral key per tunnel, and smaller requests](query-sessions.md)
 - [A last relay must not use a query twice, or late](query-replay.md)
+- [A source address proves nothing about a role](sender-authentication.md)
 - [How a record is flooded](flooding.md)
 - [The last relay floods a record itself](relay-floods.md)
 - [Rotating routing keys without a peak](rotation.md)
-- [One network clock, and settings that every poll compares](network-clock.md)
 - [Sybils next to a key](sybil-defenses.md)
+
+## Time
+
+- [One network clock, and settings that every poll compares](network-clock.md)
+- [No clock deletes a record, and no minority sets the time](shared-clock-errors.md)
+- [A majority's clock step](majority-clock-steps.md)
+
+## Service keys
+
+- [Delegated keys, standby hosts and authorized clients](service-keys.md)
+- [A restriction that outlives one call](reader-restrictions.md)
+- [A client remembers a delegation without a time limit](retired-delegations.md)
+- [A withdrawal that needs no knowledge, and one deadline per publish](withdrawal.md)
+- [Why service keys are not blinded](blinded-keys.md)
 
 ## Overload
 
@@ -25,8 +41,6 @@ each decision; [docs](../docs) has the current ones.
 - [Admission under overload](overload-admission.md)
 - [Surviving a surge of lookups and publishes](surge.md)
 - [What a publish costs, and what a failing one may cost](publish-cost.md)
-- [Delegated keys, standby hosts and authorized clients](service-keys.md)
-- [Why service keys are not blinded](blinded-keys.md)
 - [Batched attestation](batched-attestation.md)
 - [Referrals that steer hot keys](hot-key-referrals.md)
 - [Faulty proxies and sudden crowds](proxy-failures.md)
@@ -35,7 +49,13 @@ each decision; [docs](../docs) has the current ones.
 - [Why 1,000 one-core machines overloaded](saturated-replicas.md)
 - [Saturated replicas cannot refer](saturated-hot-keys.md)
 - [Starting under load](cold-start.md)
+- [Compiler options on one core](compiler-options.md)
 - [Refusals after a surge](after-a-surge.md)
+- [A lookup waits instead of failing](congestion-window.md)
+- [Bursts of lookups, and the timeout of a call](lookup-bursts.md)
+- [Which hedges are worth their load](hedges.md)
+- [Every router knows the hot keys](hot-key-list.md)
+- [A router behind a slow path](slow-paths.md)
 - [Large runs of release 0.1.0](release-0.1.0-figures.md)
 - [A simulator that runs out of CPU as real machines do](processor-model.md)
 - [The default bandwidth limit](default-bandwidth.md)
@@ -58,6 +78,7 @@ each decision; [docs](../docs) has the current ones.
 - [Cell sizes](tunnel-cells.md)
 - [Repairing loss per link, or on a second tunnel](tunnel-retransmission.md)
 - [Failing over without learning from lookups](tunnel-failover.md)
+- [A side of a partition with one floodfill](second-first-hop.md)
 - [Lookups whose attempts all get lost](fast-hedging.md)
 - [What tunnels cost when relays are slow](tunnel-upkeep.md)
 - [Knowing which floodfills are reachable without revealing who needs them](floodfill-survey.md)
@@ -96,6 +117,7 @@ each decision; [docs](../docs) has the current ones.
 - [Histories that fit in memory and cross 1,000 hosts](history-format.md)
 - [What the history checker may know](history-checker.md)
 - [What random scenarios found](random-scenarios.md)
+- [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)
 - [A checker that fails every wrong answer](stricter-checker.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)

@@ -190,6 +190,6 @@ one lookup ends with "no tunnel delivered a response" (`promise_1`).
 | `e4c3535` | 0 | About 125 | 23 |
 | `175c6b7`, with the [rules for refusals after a surge](after-a-surge.md) | 0 | 11 | 6 |
 
-[Guarantees](../docs/guarantees.md#known-violations-of-promise-1) lists the 17 seeds; none of them is traced. The second run used the
+`docs/guarantees.md` of commit 153d6e8 lists the 17 seeds; none of them is traced. The second run used the
 correction for [seed 153](replaced-tests.md#after-the-last-fixes) before it was narrowed, so the present checker may report more
 refusals above seed 1,536.
