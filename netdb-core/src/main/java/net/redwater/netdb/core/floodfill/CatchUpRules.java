@@ -62,9 +62,10 @@ final class CatchUpRules {
      */
     static boolean isGapClosed(List<ReplicaGroups> sources, Evidence evidence) {
         for (ReplicaGroups groups : sources) {
-            if (QuorumPolicy.isRead(groups, member -> evidence.isReady(groups, member))
+            Predicate<Contact> isReady = member -> evidence.isReady(groups, member);
+            if (QuorumPolicy.isRead(groups, isReady)
                     || mayCountKeptDisks(
-                            groups, member -> evidence.isKept(groups, member), evidence.isNetworkRestart())) {
+                            groups, member -> evidence.isKept(groups, member), isReady, evidence.isNetworkRestart())) {
                 return true;
             }
         }
@@ -73,12 +74,16 @@ final class CatchUpRules {
 
     /**
      * Returns whether the disks of restarted replicas count toward a read, although each may have been rolled back: fewer than a
-     * third of each group are missing. Promise 1 forbids waiting for those, and after a restart of the network for any senior.
+     * third of each group are missing, and one member is ready. Without that member, the missing ones may hold the only copies.
+     * After a restart of the network none can be ready, and promise 1 forbids waiting for any senior.
      */
-    static boolean mayCountKeptDisks(ReplicaGroups groups, Predicate<Contact> isKept, boolean isNetworkRestart) {
+    static boolean mayCountKeptDisks(
+            ReplicaGroups groups, Predicate<Contact> isKept, Predicate<Contact> isReady, boolean isNetworkRestart) {
         return QuorumPolicy.isRead(groups, isKept)
                 && lacksFewerThanAThird(groups.closest(), isKept)
-                && (isNetworkRestart || lacksFewerThanAThird(groups.senior(), isKept));
+                && (isNetworkRestart
+                        || (lacksFewerThanAThird(groups.senior(), isKept)
+                                && groups.getMembers().stream().anyMatch(isReady)));
     }
 
     /** Returns whether over two thirds of a floodfill and its {@code peerCount} peers have restarted together. */

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.floodfill.ReplicationModel.Rule;
 import net.redwater.netdb.core.floodfill.ReplicationModel.Table;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,9 +86,12 @@ class ReplicationModelTest {
             int mask = missingMask;
             boolean isExpected =
                     Integer.bitCount(mask & 0xff) <= 2 && (isNetworkRestart || Integer.bitCount(mask >>> 6) <= 2);
-            assertThat(CatchUpRules.mayCountKeptDisks(
-                            groups, member -> (mask >>> member.getPosition() & 1) == 0, isNetworkRestart))
+            Predicate<Contact> isKept = member -> (mask >>> member.getPosition() & 1) == 0;
+            Predicate<Contact> isFirstKept = member -> member.getPosition() == Integer.numberOfTrailingZeros(~mask);
+            assertThat(CatchUpRules.mayCountKeptDisks(groups, isKept, isFirstKept, isNetworkRestart))
                     .isEqualTo(isExpected);
+            assertThat(CatchUpRules.mayCountKeptDisks(groups, isKept, member -> false, isNetworkRestart))
+                    .isEqualTo(isExpected && isNetworkRestart);
         }
     }
 

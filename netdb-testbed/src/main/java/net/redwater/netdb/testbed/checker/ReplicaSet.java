@@ -55,7 +55,17 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                         && (fault.kind() != FaultInterval.Kind.CRASHED || fault.untilMicros() > restartMicros));
         Predicate<Neighborhood> lacksSources = group -> !group.isBelowOneThird(isMissing, restartMicros, endMicros)
                 || group.hasUnreachablePredecessors(restartMicros, restartMicros, endMicros);
-        return lacksSources.test(closest) || (lacksSources.test(seniors) && !truth.isNetworkRestart(restartMicros, 0));
+        List<RouterTimeline> members = Stream.of(closest, seniors)
+                .flatMap(group -> group.getClosest(restartMicros).stream())
+                .toList();
+        // Without a ready member, a kept disk cannot be told from a rollback whose only copies are on a missing one.
+        Predicate<RouterTimeline> isReady = replica -> !replica.isFaulty(restartMicros, endMicros)
+                && !isCatchUpBlocked(truth, replica, Long.MIN_VALUE, restartMicros);
+        return lacksSources.test(closest)
+                || (!truth.isNetworkRestart(restartMicros, 0)
+                        && (lacksSources.test(seniors)
+                                || (members.stream().anyMatch(isMissing)
+                                        && members.stream().noneMatch(isReady))));
     }
 
     /** Successors of half of the closest can still catch up while two thirds of the seniors answer, which is a read (R6). */

@@ -125,6 +125,37 @@ class FreshnessCheckerTest {
     }
 
     @Test
+    void excusesARestartWithOneReplicaMissingAndNoneReady() {
+        addRestartOfTheClosest(17);
+        run.addFault(FaultInterval.Kind.PAUSED, 15, 60, 16);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
+    void coversARestartWithOneReplicaMissingAndOneReady() {
+        addRestartOfTheClosest();
+        run.addFault(FaultInterval.Kind.PAUSED, 15, 60, 16);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void coversARestartWithNoReplicaMissingAndNoneReady() {
+        addRestartOfTheClosest(16, 17);
+        run.addFault(FaultInterval.Kind.PAUSED, 15, 60, 18);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    /** The replicas are the routers 0 to 7, 16 and 17. */
+    private void addRestartOfTheClosest(int... restartedSeniorIndexes) {
+        run.setSeniors(0, 1, 2, 3, 4, 5, 16, 17);
+        run.addFault(CRASHED, 15, 20, IntStream.range(0, 8).toArray());
+        run.addFault(CRASHED, 15, 20, restartedSeniorIndexes);
+    }
+
+    @Test
     void countsNoDataLossForHostileReplicasThatStoredTheRecord() {
         run.addFault(HOSTILE, 5, 20, 0, 1, 2);
         run.addFault(DISCARDING, 15, 20, 3, 4, 5);

@@ -52,17 +52,34 @@ class RollbackTest {
         network.runUntilHealthy();
     }
 
-    /** Two missing replicas do not keep restarted ones from counting their disks, so only the write counters help here. */
-    @Test
-    void provenRollbackAwaitsTheLastTwoHolders() {
+    /** No replica is ready. The write counters prove the rollback only after the longer delay. */
+    @ParameterizedTest(name = "{0} ms after the save")
+    @ValueSource(longs = {0, 45_000})
+    void rollbackOfAllOtherReplicasAwaitsTheLastTwoHolders(long delayMillis) {
         startNetwork(40, groups -> true);
         List<SimulatedRouter> replicas = getReplicas();
         List<SimulatedRouter> paused = replicas.subList(0, 2);
 
-        ServiceRecord body = saveAndRollBack(replicas.subList(2, replicas.size()), paused, 45_000);
+        ServiceRecord body = saveAndRollBack(replicas.subList(2, replicas.size()), paused, delayMillis);
 
         assertUnavailableFor(30_000);
         paused.forEach(router -> router.setPaused(false));
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void oneReadyReplicaLetsRestartedOnesCountTheirDisks() {
+        startNetwork(40, groups -> true);
+        ServiceRecord body = network.createRecord();
+        assertSaved(publisher, service, body);
+        network.advanceTime(10_000);
+        List<SimulatedRouter> replicas = getReplicas();
+        List<SimulatedRouter> restarted = replicas.subList(3, replicas.size());
+
+        replicas.subList(0, 2).forEach(router -> router.setPaused(true));
+        restarted.forEach(SimulatedRouter::crash);
+        restarted.forEach(SimulatedRouter::start);
+
         assertFound(reader, service, body);
     }
 
