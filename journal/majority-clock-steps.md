@@ -48,4 +48,5 @@ that count per group, so a majority that is ready in one group is a read. `Repli
 
 - A router that starts on the majority's wrong time, and holds no records, has seen no step.
 - A floodfill that restarts during a forward step takes its end for a backward step, and refuses keys whose epoch differs for a retention (2188).
-- In 1516, publishes fail after floodfills were cut off during a backward step. We suspect that removal slots, which are wall times, fall due at its end.
+
+[Failures after a clock step](after-a-clock-step.md) has the corrections that followed.
