@@ -126,6 +126,12 @@ public final class NetworkClock implements Clock, Scheduler {
         return revision;
     }
 
+    /** Returns the sum of the system clock's steps since the latest verification. */
+    public long getUnverifiedStepMillis() {
+        getSystemTimeMillis();
+        return unverifiedStepMillis;
+    }
+
     /** Returns the running time since the start or the latest step of the system clock. */
     public long getContinuousMillis() {
         getSystemTimeMillis();

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.resilience;
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,32 @@ class SharedClockErrorTest {
         stepClocks(floodfills, -stepMillis);
         network.advanceTime(5000);
         assertFound(reader, service, body);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50_000, HOUR_MILLIS})
+    void ownStepDoesNotMakeARouterFollowAnotherStepOfAllFloodfills(long ownStepMillis) {
+        stepClocks(floodfills, -15 * MINUTE_MILLIS);
+        network.advanceTime(5000);
+        reader.stepClock(ownStepMillis);
+        network.advanceTime(30_000);
+
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis());
+    }
+
+    @Test
+    void routerWithAWrongClockRecoversFromASuspendAmongRestartedFloodfills() {
+        reader.stepClock(2 * HOUR_MILLIS);
+        network.advanceTime(5000);
+        reader.setSystemSuspended(true);
+        network.advanceTime(5 * MINUTE_MILLIS);
+        floodfills.forEach(SimulatedRouter::crash);
+        floodfills.forEach(SimulatedRouter::start);
+        network.advanceTime(10_000);
+        reader.setSystemSuspended(false);
+        network.advanceTime(10_000);
+
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isCloseTo(network.getTimeMillis(), within(1000L));
     }
 
     @Test

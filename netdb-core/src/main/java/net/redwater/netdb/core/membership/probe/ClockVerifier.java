@@ -143,12 +143,14 @@ public final class ClockVerifier {
     }
 
     /**
-     * A verified clock without a step becomes wrong only by drift or in a frozen machine, while the peers' clocks run for at least
-     * the size of its error. If most have stepped or started more recently, the difference is theirs.
+     * A time that was verified becomes wrong by a suspend, which the system clock shows as a step, or by drift or in a frozen
+     * machine, while the peers' clocks run for at least the size of its error. Any other difference is theirs.
      */
     private boolean isAdjustmentPlausible(long adjustmentMillis, Collection<ProbeReply> replies) {
-        return !clock.isVerified()
+        return !everVerified
                 || adjustmentMillis == -clock.getCorrectionMillis()
+                || (!clock.isVerified()
+                        && Math.abs(adjustmentMillis - clock.getUnverifiedStepMillis()) <= getMaxSkewMillis() / 2)
                 || areMostContinuous(replies, adjustmentMillis);
     }
 
