@@ -91,6 +91,7 @@ final class AvailabilityChecker {
         long recoveryMicros = replicas.findLastRecovery(startMicros);
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(
                         replica -> replica.isFaulty(startMicros, endMicros)
+                                || !truth.isClockVerifiable(replica, startMicros, endMicros)
                                 || replicas.isCatchUpBlocked(truth, replica, recoveryMicros, startMicros),
                         startMicros,
                         endMicros)
@@ -108,7 +109,9 @@ final class AvailabilityChecker {
             return false;
         }
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(
-                replica -> replica.isFaulty(startMicros, endMicros) || replica.mayBeRemovedAt(startMicros),
+                replica -> replica.isFaulty(startMicros, endMicros)
+                        || !truth.isClockVerifiable(replica, startMicros, endMicros)
+                        || replica.mayBeRemovedAt(startMicros),
                 startMicros - TABLE_HORIZON_MICROS,
                 startMicros,
                 endMicros,

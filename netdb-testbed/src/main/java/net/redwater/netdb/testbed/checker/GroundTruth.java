@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
@@ -89,7 +90,7 @@ final class GroundTruth {
      */
     private boolean hasStartedInOtherEpoch(Operation operation, int stepSign) {
         RouterTimeline router = getRouter(operation.routerIndex());
-        long processStartMicros = getProcessStartMicros(operation);
+        long processStartMicros = getProcessStartMicros(router, operation.startMicros());
         long wallMillis = operation.getStartWallTimeMillis();
         return operation.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
                 && router.hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
@@ -102,13 +103,49 @@ final class GroundTruth {
                         && hasMajorityClockError(processStartMicros, fault.untilMicros()));
     }
 
-    /** Returns when the process that ran {@code operation} started. */
-    long getProcessStartMicros(Operation operation) {
-        return getRouter(operation.routerIndex()).faults().stream()
-                .filter(fault -> fault.kind().isCrash() && fault.untilMicros() <= operation.startMicros())
+    /** A router that starts among wrong clocks needs a decisive majority of right ones, or over a third that stayed verified. */
+    boolean isClockVerifiable(RouterTimeline router, long startMicros, long endMicros) {
+        long processStartMicros = getProcessStartMicros(router, startMicros);
+        if (processStartMicros == 0) {
+            return true;
+        }
+        int tableSize = 0;
+        int wrongCount = 0;
+        int rightCount = 0;
+        int verifiedCount = 0;
+        for (RouterTimeline floodfill : routers) {
+            if (!floodfill.isListedAt(processStartMicros)) {
+                continue;
+            }
+            tableSize++;
+            Predicate<FaultInterval> isLasting =
+                    fault -> fault.fromMicros() <= processStartMicros && fault.overlaps(startMicros, endMicros);
+            if (floodfill.hasFault(
+                    isLasting.and(fault -> fault.kind().isOutage() && fault.untilMicros() > processStartMicros))) {
+                continue;
+            }
+            if (floodfill.hasFault(isLasting.and(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK))) {
+                wrongCount++;
+            } else {
+                rightCount++;
+                verifiedCount += floodfill.hasFault(fault ->
+                                fault.kind().isCrash() && fault.overlaps(processStartMicros, processStartMicros))
+                        ? 0
+                        : 1;
+            }
+        }
+        return wrongCount == 0
+                || (2 * rightCount > tableSize && rightCount >= 2 * wrongCount)
+                || (3 * verifiedCount > tableSize && rightCount > wrongCount);
+    }
+
+    /** Returns when the process that runs {@code router} at {@code timeMicros} started, or 0 for an initial one. */
+    private long getProcessStartMicros(RouterTimeline router, long timeMicros) {
+        return router.faults().stream()
+                .filter(fault -> fault.kind().isCrash() && fault.untilMicros() <= timeMicros)
                 .mapToLong(FaultInterval::untilMicros)
                 .max()
-                .orElseGet(() -> topology.joinMicros().applyAsLong(operation.routerIndex()));
+                .orElseGet(() -> topology.joinMicros().applyAsLong(router.index()));
     }
 
     boolean hasMajorityClockError(long startMicros, long endMicros) {

@@ -71,7 +71,7 @@ final class LookupPrecondition {
                 && (!refused
                         || (!reader.hasWrongClock(startMicros, endMicros)
                                 && !reader.seemsSuspended(startMicros, endMicros)
-                                && isClockVerifiable()
+                                && truth.isClockVerifiable(reader, startMicros, endMicros)
                                 && isTablePossible()
                                 && isTunnelPossible()));
     }
@@ -117,7 +117,8 @@ final class LookupPrecondition {
     }
 
     private boolean isFaultyForReader(RouterTimeline replica) {
-        if (REFUSALS.contains(lookup.outcome()) && wasInterrupted(replica)) {
+        if (REFUSALS.contains(lookup.outcome())
+                && (wasInterrupted(replica) || !truth.isClockVerifiable(replica, startMicros, endMicros))) {
             return true;
         }
         return cutOffMicros == FaultInterval.NEVER
@@ -159,36 +160,6 @@ final class LookupPrecondition {
                         && !isSeparatedFrom(floodfill.index(), sinceMicros, endMicros))
                 .count();
         return 3 * reachableCount < table.size();
-    }
-
-    /** A router that starts among wrong clocks needs a decisive majority of right ones, or over a third that stayed verified. */
-    private boolean isClockVerifiable() {
-        long processStartMicros = truth.getProcessStartMicros(lookup);
-        int tableSize = 0;
-        int wrongCount = 0;
-        int rightCount = 0;
-        int verifiedCount = 0;
-        for (RouterTimeline floodfill : truth.getRouters()) {
-            if (!floodfill.isListedAt(processStartMicros)) {
-                continue;
-            }
-            tableSize++;
-            Predicate<FaultInterval> isLasting =
-                    fault -> fault.fromMicros() <= processStartMicros && fault.overlaps(startMicros, endMicros);
-            if (floodfill.hasFault(
-                    isLasting.and(fault -> fault.kind().isOutage() && fault.untilMicros() > processStartMicros))) {
-                continue;
-            }
-            if (floodfill.hasFault(isLasting.and(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK))) {
-                wrongCount++;
-            } else {
-                rightCount++;
-                verifiedCount += floodfill.isFaulty(processStartMicros, processStartMicros) ? 0 : 1;
-            }
-        }
-        return wrongCount == 0
-                || (2 * rightCount > tableSize && rightCount >= 2 * wrongCount)
-                || (3 * verifiedCount > tableSize && rightCount > wrongCount);
     }
 
     /** Relays that follow a majority's wrong time refuse builds as replays, and nothing tells the origin which they are (R13). */

@@ -86,6 +86,18 @@ class ClockRulesTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(expectedViolationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 0", "4, 1"})
+    void excusesReplicasThatRestartWhileOnlyAThirdCanConfirmTheirClocks(int pausedCount, int expectedViolationCount) {
+        run.addSave(1, true);
+        run.addFault(WRONG_CLOCK, 10, 30, IntStream.range(8, 16).toArray());
+        run.addFault(PAUSED, 10, 30, IntStream.range(16, 16 + pausedCount).toArray());
+        run.addFault(CRASHED, 11, 12, 0, 1, 2);
+        run.addLookup(20, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(expectedViolationCount);
+    }
+
     @Test
     void apparentSuspendExcusesFailuresForFiveSecondsAndNoAnswer() {
         run.addSave(1, true);
