@@ -86,6 +86,7 @@ final class GroundTruth {
 
     /**
      * A router that starts on a wrong time, which half of the floodfills share, cannot tell its correction from a step of theirs.
+     * Nor can a floodfill that starts later and finds records of that time.
      * For one retention it must allow for the former time. {@code stepSign} is the sign of that time's error.
      */
     private boolean hasStartedInOtherEpoch(Operation operation, int stepSign) {
@@ -95,12 +96,13 @@ final class GroundTruth {
         return operation.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
                 && router.hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
                         && fault.fromMicros() <= processStartMicros
-                        && processStartMicros < fault.untilMicros()
+                        && (processStartMicros < fault.untilMicros() || (stepSign > 0 && router.isFloodfill()))
                         && operation.startMicros() < fault.untilMicros() + clockBounds.maxRetentionMillis() * 1000
                         && Long.signum(fault.clockStepMillis()) == stepSign
                         && keySpace.getEpoch(operation.key(), wallMillis + fault.clockStepMillis())
                                 != keySpace.getEpoch(operation.key(), wallMillis)
-                        && hasMajorityClockError(processStartMicros, fault.untilMicros()));
+                        && hasMajorityClockError(
+                                Math.min(processStartMicros, fault.untilMicros()), fault.untilMicros()));
     }
 
     /** A router that starts among wrong clocks needs a decisive majority of right ones, or over a third that stayed verified. */

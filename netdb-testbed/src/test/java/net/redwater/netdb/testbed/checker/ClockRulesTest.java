@@ -98,6 +98,18 @@ class ClockRulesTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(expectedViolationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 0", "5, 1"})
+    void excusesAFloodfillThatRestartsWithRecordsOfALaterEpoch(int restartSecond, int expectedViolationCount) {
+        run.setEstablishedSecond(0, SyntheticRun.READER);
+        run.addClockStep(
+                900, 10, 30, IntStream.rangeClosed(0, SyntheticRun.READER).toArray());
+        run.addFault(CRASHED, restartSecond - 1, restartSecond, SyntheticRun.READER);
+        run.addLookup(KeyId.ofMissing(0), 100, 101, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(expectedViolationCount);
+    }
+
     @Test
     void apparentSuspendExcusesFailuresForFiveSecondsAndNoAnswer() {
         run.addSave(1, true);
