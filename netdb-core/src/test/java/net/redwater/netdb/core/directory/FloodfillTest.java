@@ -126,10 +126,12 @@ class FloodfillTest {
         fixture.advanceTime(20_000);
         for (DirectoryFixture.Router peer : listPeers()) {
             peer.handlerOverrides.put(RequestType.FETCH, request -> {
-                peer.handlerOverrides.clear();
-                peer.host.crashProcess();
-                peer.host.getStorage().eraseTables();
-                peer.restart();
+                if (request.isSentBy(floodfill.contact)) {
+                    peer.handlerOverrides.clear();
+                    peer.host.crashProcess();
+                    peer.host.getStorage().eraseTables();
+                    peer.restart();
+                }
             });
         }
         fixture.advanceTime(60_000);

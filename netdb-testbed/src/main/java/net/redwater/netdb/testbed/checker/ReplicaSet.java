@@ -30,7 +30,9 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                 && (fault.kind().replacesDisk()
                         ? !holdsInBothGroups(group -> group.hasTolerableFaults(
                                 fault.untilMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS))
-                        : isKeptDiskBlocked(truth, fault.untilMicros()) && !haveSourcesReturned(truth, startMicros)));
+                        : isKeptDiskBlocked(truth, fault.untilMicros())
+                                && !(haveSourcesReturned(truth, startMicros)
+                                        && mayCountKeptDisks(truth, fault.untilMicros(), startMicros))));
     }
 
     /**
@@ -45,6 +47,18 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                         .noneMatch(replica -> replica.losesDisk(recoveryMicros, timeMicros)
                                 || replica.removals().possible().stream()
                                         .anyMatch(removal -> removal.overlaps(recoveryMicros, timeMicros)));
+    }
+
+    /** Returns whether, for the time of a catch-up before {@code timeMicros}, a ready replica or all have run, or need not (R7). */
+    private boolean mayCountKeptDisks(GroundTruth truth, long restartMicros, long timeMicros) {
+        long recoveryMicros = findLastRecovery(timeMicros);
+        Predicate<RouterTimeline> isRunning = replica -> !replica.isFaulty(timeMicros - CATCH_UP_MICROS, timeMicros);
+        return truth.isNetworkRestart(restartMicros, 0)
+                || streamMembers(timeMicros).allMatch(isRunning)
+                || streamMembers(timeMicros)
+                        .filter(isRunning)
+                        .anyMatch(replica -> !replica.hasFault(
+                                fault -> fault.kind().isCrash() && fault.overlaps(recoveryMicros, timeMicros)));
     }
 
     /** Replicas that restart with their disks are sources for each other, and a restart of the network needs no senior. */
