@@ -11,6 +11,7 @@ each decision; [docs](../docs) has the current ones.
 - [When a replica's answer counts](replica-gaps.md)
 - [Any restart may be a rollback](restart-as-rollback.md)
 - [A late publish does not close a gap](readiness-by-version.md)
+- [What random scenarios and a cold start found in the catch-up](catch-up-failures.md)
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
 - [The last relay asks the fastest quorum](fastest-quorum.md)
 - [One ephemeral key per tunnel, and smaller requests](query-sessions.md)
@@ -26,6 +27,7 @@ each decision; [docs](../docs) has the current ones.
 - [One network clock, and settings that every poll compares](network-clock.md)
 - [No clock deletes a record, and no minority sets the time](shared-clock-errors.md)
 - [A majority's clock step](majority-clock-steps.md)
+- [Failures after a clock step](after-a-clock-step.md)
 
 ## Service keys
 
