@@ -1,0 +1,153 @@
+# The congestion window on real sockets
+
+## Problem
+
+The congestion window makes operations wait instead of failing. We compared it on real sockets with `153d6e8`, which refuses at once. Past the peak,
+goodput should stay at 90% of the peak, the median success should take under 1.5 s, no service should lapse, and no lookup should fail from 10 s after
+the overload. `hot-key.toml` should have no violation.
+
+In most surges on a few cores the window answers more lookups, and fails almost no publish. **It is worse in `store-surge.toml`, and it does not recover from the surge of
+`hot-key.toml`.** The commits are named with each figure; later ones were not measured.
+
+## Method
+
+An otherwise idle virtual machine with 32 AMD EPYC cores ran the two commits alternately, three times each. The surges ran side by side, each in its own network namespace
+on 2 cores (`surge-skewed.toml` on 4), with 2 GiB of heap per core:
+
+```sh
+NETDB_JAVA_OPTS='-Xms4g -Xmx4g' taskset -c 0-1 unshare -rn sh -c 'ip link set lo up; ./netdb scenario run scenarios/surge.toml --out report'
+```
+
+- "Uniform keys" is `surge.toml` with `zipf_exponent = 0.0`.
+- `surge-steal.toml` had a busy loop on both cores for 2 s of every 4.
+- "Processes" is `surge.toml` with 16 routers, 10 floodfills of which one is silent, 100 services that republish every 120 s, and 200 lookups a second. It ran
+  with `tools/run-processes SCENARIO 16 DIR --setup 25s` on 2 cores. "One step" has a single step to 1,800 lookups a second, from 30 to 130 s.
+- `store-surge.toml` takes nearly twice as long, so its three runs of a commit were simultaneous, in that commit's first round.
+- Goodput is by completion time. `153d6e8` does not report that, so for both commits it is the difference between the first and the last progress line within a step.
+- In the first round of `153d6e8` the virtual cores waited 281 s for their host, against 1 to 9 s in the others. That round, which includes its `store-surge.toml`, understates it.
+
+Violations are those of `promise_1`, `lookup_availability` and `publish_availability`; no other kind occurred. No service lapsed in any run, but only the runs that
+republish every 120 s are long enough for a lapse.
+
+## Surges
+
+No lookup that started 10 s or more after the overload failed. "Lowest" is the lowest goodput as a share of the highest up to that step. The median is the worst from 6 times the load on.
+
+| Scenario | Commit | Successes/s at 3, 4, 6, 10 and 20 times the load | Lowest | Median, s | Failed publishes | Datagrams per success at the top | Violations |
+|---|---|---|---|---|---|---|---|
+| `surge` | `153d6e8` | 914 / 1,176 / 1,696 / 1,474 / 1,736 | 87% | 1.0 | 1,243 | 24 | 0 |
+| `surge` | `153d6e8` | 917 / 1,215 / 1,817 / 1,803 / 2,383 | 99% | 1.0 | 1,232 | 23 | 0 |
+| `surge` | `153d6e8` | 916 / 1,195 / 768 / 2,007 / 2,518 | 64% | 0.9 | 1,462 | 23 | 0 |
+| `surge` | `33516af` | 894 / 1,184 / 1,775 / 2,469 / 3,333 | 100% | 1.1 | 0 | 11 | 0 |
+| `surge` | `33516af` | 906 / 1,198 / 1,746 / 2,576 / 3,469 | 100% | 1.3 | 0 | 11 | 0 |
+| `surge` | `33516af` | 913 / 1,218 / 1,819 / 2,505 / 3,347 | 100% | 1.1 | 0 | 11 | 0 |
+| Uniform keys | `153d6e8` | 893 / 970 / 1,438 / 1,560 / 1,590 | 100% | 1.0 | 1,525 | 25 | 0 |
+| Uniform keys | `153d6e8` | 911 / 1,184 / 1,791 / 2,149 / 2,187 | 100% | 1.0 | 1,379 | 24 | 0 |
+| Uniform keys | `153d6e8` | 914 / 1,198 / 1,566 / 2,186 / 2,477 | 100% | 1.0 | 1,658 | 23 | 0 |
+| Uniform keys | `33516af` | 896 / 1,189 / 1,781 / 2,082 / 2,780 | 100% | 1.0 | 0 | 16 | 0 |
+| Uniform keys | `33516af` | 915 / 1,205 / 1,826 / 2,719 / 2,609 | 96% | 1.1 | 0 | 16 | 0 |
+| Uniform keys | `33516af` | 912 / 1,202 / 1,816 / 2,231 / 2,787 | 100% | 1.0 | 0 | 16 | 0 |
+| `surge-publishes` | `153d6e8` | 679 / 972 / 1,233 / 1,208 / 1,250 | 98% | 1.1 | 9,871 | 26 | 0 |
+| `surge-publishes` | `153d6e8` | 894 / 536 / 1,192 / 1,185 / 1,495 | 60% | 1.2 | 9,323 | 25 | 0 |
+| `surge-publishes` | `153d6e8` | 828 / 1,198 / 1,522 / 1,844 / 1,794 | 97% | 1.0 | 8,401 | 25 | 0 |
+| `surge-publishes` | `33516af` | 919 / 958 / 1,734 / 1,873 / 1,827 | 98% | 2.0 | 0 | 10 | 0 |
+| `surge-publishes` | `33516af` | 916 / 1,171 / 1,589 / 1,971 / 1,459 | 74% | 2.6 | 2 | 11 | 0 |
+| `surge-publishes` | `33516af` | 891 / 1,201 / 1,793 / 1,908 / 2,169 | 100% | 1.6 | 0 | 11 | 0 |
+| `surge-small` | `153d6e8` | 894 / 1,204 / 1,495 / 2,026 / 1,973 | 97% | 0.9 | 805 | 23 | 0 |
+| `surge-small` | `153d6e8` | 896 / 1,204 / 1,835 / 2,276 / 2,630 | 100% | 0.9 | 643 | 22 | 0 |
+| `surge-small` | `153d6e8` | 899 / 1,223 / 1,792 / 2,239 / 2,730 | 100% | 0.9 | 529 | 22 | 0 |
+| `surge-small` | `33516af` | 897 / 1,191 / 1,792 / 2,994 / 5,672 | 100% | 1.4 | 0 | 10 | 0 |
+| `surge-small` | `33516af` | 898 / 1,205 / 1,803 / 2,987 / 5,543 | 100% | 1.5 | 0 | 9 | 0 |
+| `surge-small` | `33516af` | 897 / 1,209 / 1,803 / 3,000 / 5,464 | 100% | 1.2 | 0 | 10 | 0 |
+| `surge-skewed` | `153d6e8` | 1,491 / 1,995 / 1,885 / 462 / 1,538 | 23% | 2.6 | 10,041 | 31 | 195, 158, 8 |
+| `surge-skewed` | `153d6e8` | 1,498 / 1,992 / 2,742 / 2,546 / 3,470 | 93% | 1.1 | 5,622 | 26 | 0 |
+| `surge-skewed` | `153d6e8` | 1,490 / 2,000 / 2,998 / 1,212 / 3,032 | 40% | 1.8 | 7,675 | 24 | 0 |
+| `surge-skewed` | `33516af` | 1,496 / 1,977 / 2,944 / 3,219 / 5,418 | 100% | 1.5 | 0 | 11 | 0 |
+| `surge-skewed` | `33516af` | 1,496 / 1,984 / 2,988 / 3,699 / 5,364 | 100% | 1.5 | 0 | 11 | 0 |
+| `surge-skewed` | `33516af` | 1,495 / 1,991 / 2,772 / 3,392 / 5,486 | 100% | 1.5 | 0 | 11 | 0 |
+| `surge-steal` | `153d6e8` | 304 / 491 / 504 / 615 / 721 | 100% | 1.0 | 1,661 | 28 | 0 |
+| `surge-steal` | `153d6e8` | 222 / 484 / 691 / 812 / 952 | 100% | 1.1 | 1,646 | 27 | 2, 0, 0 |
+| `surge-steal` | `153d6e8` | 800 / 941 / 955 / 1,207 / 866 | 72% | 1.0 | 1,514 | 30 | 0 |
+| `surge-steal` | `33516af` | 935 / 1,167 / 1,410 / 1,946 / 2,393 | 100% | 1.4 | 0 | 9 | 0 |
+| `surge-steal` | `33516af` | 802 / 1,131 / 1,406 / 1,746 / 2,180 | 100% | 1.6 | 0 | 9 | 0 |
+| `surge-steal` | `33516af` | 972 / 1,140 / 1,520 / 2,038 / 2,407 | 100% | 1.4 | 0 | 9 | 0 |
+| `slow-uplink` | `153d6e8` | 503 / 589 / 591 / 577 / 500 | 85% | 1.6 | 8,534 | 40 | 22, 5, 4 |
+| `slow-uplink` | `153d6e8` | 542 / 733 / 569 / 556 / 444 | 61% | 1.6 | 5,759 | 47 | 654, 289, 20 |
+| `slow-uplink` | `153d6e8` | 598 / 664 / 665 / 642 / 453 | 68% | 1.7 | 6,268 | 47 | 478, 198, 10 |
+| `slow-uplink` | `33516af` | 808 / 882 / 1,016 / 1,160 / 1,185 | 100% | 3.2 | 1,132 | 16 | 11, 1, 0 |
+| `slow-uplink` | `33516af` | 712 / 901 / 1,027 / 1,212 / 1,159 | 96% | 3.1 | 445 | 15 | 0 |
+| `slow-uplink` | `33516af` | 764 / 999 / 1,032 / 1,202 / 1,239 | 100% | 3.1 | 704 | 16 | 0 |
+| Processes | `153d6e8` | 461 / 605 / 622 / 554 / 557 | 89% | 2.1 | 120 | 36 | 6,937, 3,107, 104 |
+| Processes | `153d6e8` | 595 / 801 / 1,195 / 1,125 / 1,454 | 94% | 1.6 | 27 | 28 | 2,884, 1,240, 100 |
+| Processes | `153d6e8` | 566 / 736 / 1,196 / 1,264 / 1,507 | 100% | 1.3 | 27 | 28 | 3,214, 1,390, 68 |
+| Processes | `33516af` | 540 / 658 / 773 / 1,745 / 2,209 | 100% | 3.3 | 55 | 6 | 2,807, 2,817, 92 |
+| Processes | `33516af` | 590 / 779 / 1,151 / 1,520 / 2,749 | 100% | 3.1 | 41 | 8 | 1,412, 1,809, 40 |
+| Processes | `33516af` | 587 / 731 / 1,106 / 1,466 / 3,104 | 100% | 3.5 | 79 | 9 | 1,604, 1,394, 41 |
+| Processes, one step | `153d6e8` | 463 |  | 1.5 | 165 | 34 | 11,330, 4,949, 108 |
+| Processes, one step | `153d6e8` | 1,040 |  | 0.7 | 142 | 25 | 9,474, 3,930, 109 |
+| Processes, one step | `153d6e8` | 1,088 |  | 0.7 | 72 | 25 | 5,907, 2,500, 71 |
+| Processes, one step | `33516af` | 1,432 |  | 3.0 | 31 | 13 | 1,037, 1,055, 77 |
+| Processes, one step | `33516af` | 1,432 |  | 2.7 | 28 | 13 | 788, 1,081, 46 |
+| Processes, one step | `33516af` | 1,741 |  | 1.4 | 2 | 16 | 19, 71, 53 |
+
+Shared attempts flatter skewed keys: 3,333 to 3,469 a second against 2,609 to 2,787 with uniform ones. They also flatter uniform keys when there are few,
+as in `surge-small.toml` and the runs with processes, where a success takes 6 to 16 datagrams.
+
+The misses of `33516af` follow. Their causes are inferred from these figures; we took no profile.
+
+- **`surge-publishes.toml`** fell to 74% once, and its median misses in every run. Publishes are no longer shed, and take capacity from lookups.
+- **`slow-uplink.toml`** has more than twice the goodput at the top, at twice the median. One run has violations.
+- **One process per router** no longer loses goodput, but the median reaches 3.5 s. Both commits have violations in every run, with timers up to 5 s late. The checker may miss this
+  overload: it assumes a whole core per process unless the mean timer lag is 20 ms, and here 8 processes share one.
+- **`surge-steal.toml`** reached 1.6 s once, and `surge-skewed.toml` and `surge-small.toml` are at the limit of 1.5 s.
+
+## store-surge.toml
+
+The partition heals at 130 s, under 200 lookups a second.
+
+| Commit | Successes/s from 130 to 160 s | Median then, s | Failed lookups from 140 s | Failed publishes | Violations |
+|---|---|---|---|---|---|
+| `153d6e8` | 206 | 0.7 | 0 | 528 | 1, 0, 0 |
+| `153d6e8` | 207 | 0.6 | 0 | 491 | 0 |
+| `153d6e8` | 198 | 1.5 | 0 | 734 | 77, 11, 0 |
+| `33516af` | 205 | 1.3 | 1 | 476 | 45, 8, 0 |
+| `33516af` | 204 | 1.4 | 1 | 471 | 54, 16, 0 |
+| `33516af` | 197 | 2.0 | 30 | 516 | 141, 51, 0 |
+
+`33516af` misses the recovery target in every run. We suspect that lookups wait in the window behind retried publishes.
+
+## hot-key.toml
+
+`./netdb scenario run scenarios/hot-key.toml` had all 32 cores. The surge offers 12,000 lookups a second from 90 to 110 s, and 4,000 follow until 150 s. Goodput here is by
+start time. No lookup failed before the surge, the crowd included.
+
+| Commit | Successes/s in the surge | After it | Failed lookups in the surge | After it | Last failure | Datagrams per success in the surge | After it | Target's p99, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `153d6e8` | 8,417 | 3,978 | 71,295 | 359 | 125 s | 39.9 | 50.2 | 1,516 | 46, 9, 18 |
+| `153d6e8` | 8,692 | 3,978 | 65,793 | 369 | 122 s | 41.5 | 52.0 | 1,520 | 36, 4, 32 |
+| `153d6e8` | 6,506 | 3,963 | 109,524 | 980 | 121 s | 48.9 | 54.9 | 1,484 | 249, 44, 51 |
+| `b684344` | 4,945 | 2,350 | 140,734 | 65,505 | the end | 49.9 | 93.0 | 1,726 | 353, 7, 11 |
+| `b684344` | 5,028 | 2,355 | 139,081 | 65,291 | the end | 49.8 | 94.2 | 1,799 | 505, 18, 22 |
+| `b684344` | 5,072 | 2,468 | 138,209 | 60,774 | the end | 49.8 | 88.4 | 1,669 | 414, 19, 47 |
+
+Both commits saturate the machine in the surge. `153d6e8` is back at 15 to 17 cores by the end, and `b684344` stays at 31. In the surge it saves 829 to 858 publishes a second against 195 to 376,
+and afterwards 76 to 106 against about 670. The checker excused 280,469 to 292,710 refusals, against 179,571 to 232,537. Most sampled violations are `BUSY` results after more than 10 s.
+
+One run of `5121c52` with `duration = "195s"` was still overloaded at its end, with 550, 16 and 32 violations:
+
+| Span, s | Successes/s | Failed lookups | Saved publishes/s | Refused publishes/s | Store queries/s | Lookup queries/s | Build requests/s | Key agreements/s |
+|---|---|---|---|---|---|---|---|---|
+| 80 to 90 | 3,967 | 0 | 197 | 0 | 2,700 | 27,900 | under 900 | 39,900 |
+| 90 to 110 | 4,307 | 153,494 | 593 | 1,504 | 32,600 | 30,100 | 10,300 | 137,900 |
+| 110 to 125 | 2,003 | 29,727 | 70 | 1,762 | 34,700 | 16,300 | 9,900 | 115,500 |
+| 125 to 150 | 2,226 | 44,061 | 54 | 1,582 | 28,800 | 16,000 | 8,400 | 101,000 |
+| 150 to 175 | 2,950 | 26,221 | 184 | 961 | 24,300 | 19,900 | 7,200 | 91,700 |
+| 175 to 195 | 3,530 | 9,406 | 522 | 385 | 29,400 | 23,100 | 6,800 | 98,600 |
+
+Retried publishes sustain the overload. From 110 to 150 s the network serves about 30,000 store queries a second and saves 54 to 70 publishes, where 14
+store queries per publish are usual. Each refused publish still costs about 18 store queries and 5 build requests. Floodfills sent 1,416,594 `BUSY` replies,
+counted 1,329,343 unpaid stores, and stored 2,255,492 records. Reconciliation rose from under 1 to 15 MB/s, which fits records that reach only some replicas.
+The counters thus point to the store price: a publish is admitted, builds its tunnel, is refused as unpaid, and repeats. No single publish was traced.
+
+The next thing to try is to hold back first and early publishes before they build a tunnel, while stores are being refused. The cost of the new code at a light load,
+in `i2pd-parity.toml`, was not measured.
