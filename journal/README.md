@@ -54,6 +54,8 @@ each decision; [docs](../docs) has the current ones.
 - [Compiler options on one core](compiler-options.md)
 - [Refusals after a surge](after-a-surge.md)
 - [A lookup waits instead of failing](congestion-window.md)
+- [The congestion window on real sockets](overload-on-sockets.md)
+- [A crash of a tenth of 1,000 hosts](crash-at-full-load.md)
 - [Bursts of lookups, and the timeout of a call](lookup-bursts.md)
 - [Which hedges are worth their load](hedges.md)
 - [Every router knows the hot keys](hot-key-list.md)
@@ -109,6 +111,7 @@ each decision; [docs](../docs) has the current ones.
 - [The options of a lookup, each by itself](lookup-options.md)
 - [Interfaces, memory, joining and a mass crash](interface-timings.md)
 - [Runs on real machines](real-machines.md)
+- [The first complete run on 1,000 one-core machines](thousand-machines.md)
 - [The full-size simulation, and where the design ends](full-size-simulation.md)
 
 ## Testing

@@ -1,6 +1,6 @@
 # Real machines
 
-`redwater.toml` runs on 250 machines with four cores each. **On 1,000 one-core machines it has failed twice.**
+`redwater.toml` runs on 250 machines with four cores each. On 1,000 one-core machines it collapsed twice, and [then ran to its end](thousand-machines.md), but missed its targets.
 
 All machines were virtual, with AMD EPYC cores, 4 GiB per core and an MTU of 1,500. Their speeds vary by up to a factor of 2,
 and their network is tunnelled by processes on the same cores, which cost more than the routers. Smaller runs
