@@ -47,3 +47,15 @@ So the catch-up was not the main cause there. The slow hosts' calls take up to 3
 
 Wrong guesses: catch-up queries already had the highest priority, and processor load never refused them. Listings are rarely longer than
 one page. An evaluation of the gaps takes 0.3 ms on average.
+
+## Polls while the survivors are cut off
+
+With reconciliation before the first poll, a restarted floodfill of `ExplorationRegressionTest` was ready after 10.4 s, against a limit of 10 s. That change only
+moved the random draws. A poll that failed because the survivors were still cut off counted like one that timed out, so the next ones asked the seeds and
+waited 3 s for the dead peers. Such a poll now leaves the timeout and the choice of peers as they are.
+
+| 7 of 10 floodfills crash and 3 return; 53 outages of 13 to 26 s | Mean time until ready | Longest | Over 10 s |
+|---|---|---|---|
+| `33516af`, before that change | 7.1 s | 11.3 s | 2 |
+| `644aa2d`, with it | 7.1 s | 10.4 s | 4 |
+| **Such a poll is no timeout** | 5.5 s | 8.9 s | 0 |

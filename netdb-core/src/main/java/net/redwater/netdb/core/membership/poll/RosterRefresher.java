@@ -193,7 +193,13 @@ public final class RosterRefresher {
         RosterPoll.Availability availability = result.availability();
         poll = null;
         latestPollFailed = result.delta() == null || local.isCutOff();
-        failureCount = latestPollFailed ? failureCount + 1 : 0;
+        // Neither a longer timeout nor the seeds help while most peers reply but are cut off, and recover within
+        // seconds.
+        boolean awaitsRecovery = wide
+                && !local.lacksTable()
+                && availability.majorityReplied()
+                && !availability.cutOffPeers().isEmpty();
+        failureCount = latestPollFailed && !awaitsRecovery ? failureCount + 1 : 0;
         if (latestPollFailed && mustAwaitSeeds(availability)) {
             state = State.AWAITING_SEEDS;
         } else if (availability.majorityReplied() && (wide || !latestPollFailed)) {
