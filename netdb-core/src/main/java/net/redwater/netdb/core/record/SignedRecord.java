@@ -92,7 +92,7 @@ public final class SignedRecord {
         return bytes.length == getBodyOffset();
     }
 
-    boolean hasValidSignature(CryptoSuite crypto) {
+    public boolean hasValidSignature(CryptoSuite crypto) {
         Delegation delegation = header.delegation();
         return crypto.verify(
                 delegation == null ? header.publicKey() : delegation.signingKey(),
