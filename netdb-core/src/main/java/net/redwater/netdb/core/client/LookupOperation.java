@@ -32,7 +32,6 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     private static final long INITIAL_BACKOFF_MILLIS = 100;
     private static final long MAX_BACKOFF_MILLIS = 1600;
-    private static final int BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private enum State {
         ASKING_REPLICAS,
@@ -208,8 +207,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
             return new OperationResult.Unavailable(
                     "this router's time differs from that of the key's replicas or of their record by more than max_clock_skew");
         }
-        OperationResult.Busy proxiesBusy =
-                proxied != null && proxied.isRefused() ? new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS) : null;
+        OperationResult.Busy proxiesBusy = proxied != null && proxied.isRefused() ? OperationResult.Busy.DEFAULT : null;
         return Optional.<OperationResult>ofNullable(proxiesBusy)
                 .or(tally.getReplies()::findBusyResult)
                 .or(() -> tally.getReplies().findRejectedResult(groups.senior()))

@@ -55,6 +55,9 @@ public sealed interface OperationResult {
 
     /** This router, its relays or too many replicas are overloaded. A publish may still have reached some replicas. */
     record Busy(long retryAfterMillis) implements OperationResult {
+        /** The result where no replica has stated a delay. */
+        static final Busy DEFAULT = new Busy(1000);
+
         @Override
         public Status getStatus() {
             return Status.BUSY;

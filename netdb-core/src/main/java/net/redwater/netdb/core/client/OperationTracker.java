@@ -7,7 +7,6 @@ import net.redwater.netdb.core.runtime.Cancellable;
 /** Bounds the number of one identity's calls in progress, and closes its tunnels after the last of them. */
 final class OperationTracker {
     private static final int MAX_CALL_COUNT = 4096;
-    private static final long RETRY_AFTER_MILLIS = 1000;
 
     private final ClientContext context;
     private int callCount;
@@ -21,9 +20,8 @@ final class OperationTracker {
     Cancellable startCall(
             Consumer<OperationResult> callback, Function<Consumer<OperationResult>, Cancellable> starter) {
         if (closed || callCount >= MAX_CALL_COUNT) {
-            OperationResult failure = closed
-                    ? new OperationResult.Unavailable("the identity is closed")
-                    : new OperationResult.Busy(RETRY_AFTER_MILLIS);
+            OperationResult failure =
+                    closed ? new OperationResult.Unavailable("the identity is closed") : OperationResult.Busy.DEFAULT;
             return context.schedule(0, () -> callback.accept(failure));
         }
         TrackedCall call = new TrackedCall();

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
     private static final long INITIAL_ATTEMPT_INTERVAL_MILLIS = 400;
     private static final long MAX_ATTEMPT_INTERVAL_MILLIS = 6400;
-    private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private final ClientContext context;
     private final Identity owner;
@@ -274,7 +273,7 @@ public final class Publisher {
             }
             if (getRemainingMillis() <= 0) {
                 return context.admission().isOverloaded()
-                        ? new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS)
+                        ? OperationResult.Busy.DEFAULT
                         : new OperationResult.Unavailable(
                                 "the lookup of the service's current readers took the whole timeout");
             }

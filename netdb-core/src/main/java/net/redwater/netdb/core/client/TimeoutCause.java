@@ -4,7 +4,6 @@ import net.redwater.netdb.core.overload.PathDelay;
 
 /** Tells a caller why its call has reached the deadline. No decision depends on it. */
 final class TimeoutCause {
-    private static final long BUSY_RETRY_AFTER_MILLIS = 1000;
 
     private TimeoutCause() {}
 
@@ -17,7 +16,7 @@ final class TimeoutCause {
                 || Math.round(context.tunnels().getRefusedBuildCount()) > 0;
         String latency = PathDelay.describeLatency(context.admission().getPathDelayMillis());
         if (overloaded) {
-            return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
+            return OperationResult.Busy.DEFAULT;
         } else if (latency != null) {
             return new OperationResult.Unavailable(latency);
         } else if (context.membership().isIsolated()) {
@@ -27,7 +26,7 @@ final class TimeoutCause {
         } else if (attemptCount == 0 && context.tunnels().getTunnels().isEmpty()) {
             return new OperationResult.Unavailable("no tunnel could be built");
         } else if (waited) {
-            return new OperationResult.Busy(BUSY_RETRY_AFTER_MILLIS);
+            return OperationResult.Busy.DEFAULT;
         }
         return new OperationResult.Unavailable(
                 respondingTunnelCount > 0 ? "too few replicas answered" : "no tunnel delivered a response");
