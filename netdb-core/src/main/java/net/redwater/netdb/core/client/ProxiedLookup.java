@@ -35,16 +35,6 @@ final class ProxiedLookup {
 
     private static final int MAX_ASSUMED_WINDOW_MILLIS = 1200;
 
-    /** Whom the latest request asks. */
-    private enum State {
-        /** The first-ranked proxies, among which the key's other clients fill the batches. */
-        FIRST_RANKS,
-        /** Proxies of any rank, because the first ones may be hostile. */
-        ALL_RANKS,
-        /** More of the closest group than may be faulty, as proxies. So one is honest, whatever all others do. */
-        REPLICAS
-    }
-
     /** What is needed to evaluate a response. {@code route} has the proxies and the record that the request reuses. */
     private record SentRequest(ProxyQuery query, HotKeys.Route route, int proxyCount) {}
 
@@ -59,7 +49,6 @@ final class ProxiedLookup {
     /** The proxies whose answers were valid, in order of arrival. */
     private final Set<Contact> attestingProxies = new LinkedHashSet<>();
 
-    private State state = State.FIRST_RANKS;
     private int windowMillis;
     private boolean invalidAnswerReceived;
     private boolean refused;
@@ -85,7 +74,7 @@ final class ProxiedLookup {
                 : List.of();
         HotKeys.Route route = getRoute(attempt, referral);
         if (!replicas.isEmpty()) {
-            state = State.REPLICAS;
+            // They are more of the closest group than may be faulty, so one is honest, whatever all others do.
             // Without rules, no replica's answer can displace another's.
             byte[] payload = addQuery(attempt, route.withoutProxies(), 0, 100);
             return new Request(
@@ -96,7 +85,6 @@ final class ProxiedLookup {
                     false,
                     REPLICAS_TIMEOUT_MILLIS);
         }
-        state = ageMillis >= ALL_RANKS_DELAY_MILLIS ? State.ALL_RANKS : State.FIRST_RANKS;
         return createProxyRequest(attempt, groups, referral, route);
     }
 
@@ -150,6 +138,8 @@ final class ProxiedLookup {
 
     private @Nullable Request createProxyRequest(
             Attempt attempt, ReplicaGroups groups, Referral referral, HotKeys.Route route) {
+        // The key's other clients fill the batches of the first-ranked proxies, but those may be hostile.
+        boolean usesAllRanks = attempt.startMillis() - startMillis >= ALL_RANKS_DELAY_MILLIS;
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
         // With a redundant proxy, a silent, stalling or distant one causes no delay.
@@ -159,13 +149,13 @@ final class ProxiedLookup {
         ProxySelector.Selection selection = selector.selectProxies(
                 attempt,
                 groups.getMembers(),
-                state == State.ALL_RANKS ? Referral.MAX_PROXY_COUNT : referral.proxyCount(),
+                usesAllRanks ? Referral.MAX_PROXY_COUNT : referral.proxyCount(),
                 route.proxies(),
                 answerCount + (redundant ? 1 : 0));
         if (selection.primaries().isEmpty()) {
             return null;
         }
-        windowMillis = route.windowMillis() > 0 && state == State.FIRST_RANKS
+        windowMillis = route.windowMillis() > 0 && !usesAllRanks
                 ? route.windowMillis()
                 : Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY);
         int awaitedCount = Math.min(answerCount, selection.primaries().size());

@@ -3,9 +3,9 @@ package net.redwater.netdb.core.overload;
 import net.redwater.netdb.core.runtime.Clock;
 
 /**
- * The token bucket that pays for all redundant work (O1): extra queries, acknowledgments, retransmissions, hedges, retries and
+ * The token bucket that pays for redundant work (O1), such as extra queries, acknowledgments, retransmissions and
  * replacement builds. It counts the datagrams that the work causes on all routers. Successes refill it, so redundancy falls
- * when it stops helping. A router has one, and each identity has its own (R12).
+ * when it stops helping. A router has one, and each tunnel pool has its own (R12).
  */
 public final class RedundancyBudget {
     /** The sustained limit of redundant datagrams per essential one. */
@@ -25,11 +25,6 @@ public final class RedundancyBudget {
     /** Records work that has succeeded, and whose essential part took {@code datagramCount} datagrams. */
     public void recordSuccess(double datagramCount) {
         spentDatagrams.addAmount(-REFILL_RATIO * datagramCount, clock.getMonotonicMillis());
-    }
-
-    /** Returns the tokens of work that has turned out to be essential. */
-    public void refund(double datagramCount) {
-        spentDatagrams.addAmount(-datagramCount, clock.getMonotonicMillis());
     }
 
     /** Pays for {@code datagramCount} datagrams and returns true, unless too few tokens are left. */

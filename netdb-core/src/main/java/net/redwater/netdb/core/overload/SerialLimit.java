@@ -2,7 +2,7 @@ package net.redwater.netdb.core.overload;
 
 /**
  * Runs one kind of a router's own work one unit at a time while the router has a standing queue (O3). Each identity has few
- * publishes and builds, but all of them start together after a restart or an outage. See journal/cold-start.md.
+ * builds, but all of them start together after a restart or an outage. See journal/cold-start.md.
  */
 public final class SerialLimit {
     /** A standing processor delay of about 7 ms. */
