@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.attestation.Attester;
 import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.attestation.ProxyServer;
@@ -93,6 +94,11 @@ public final class FloodfillServer implements RequestHandler {
     /** Returns a live, unmodifiable view of the durable records, expired ones included. */
     public Map<RoutingKey, SignedRecord> getRecords() {
         return replica == null ? Map.of() : replica.store.getRecords();
+    }
+
+    /** Returns the latest publish time among the stored records that have a valid signature. */
+    public OptionalLong findLatestPublishTimeMillis() {
+        return replica == null ? OptionalLong.empty() : replica.store.findLatestPublishTimeMillis();
     }
 
     /** Returns why the floodfill refuses lookups for some of its keys, as a sentence for its operator. */

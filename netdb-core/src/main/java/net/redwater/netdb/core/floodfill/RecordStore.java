@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -129,6 +130,17 @@ final class RecordStore {
     Collection<Entry> getEntriesPublishedSince(long wallTimeMillis) {
         StampedKey version = new StampedKey(RoutingKey.MIN, VersionStamp.NONE);
         return entriesByPublishTime.tailSet(new Entry(version, 0, wallTimeMillis, 0, 0));
+    }
+
+    /** Skips records without a valid signature, because the time of a corrupt row may be far in the future. */
+    OptionalLong findLatestPublishTimeMillis() {
+        for (Entry entry : entriesByPublishTime.descendingSet()) {
+            SignedRecord record = findRecord(entry.version.routingKey());
+            if (record != null && record.hasValidSignature(environment.crypto())) {
+                return OptionalLong.of(entry.publishTimeMillis);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** Returns whether {@code stamp} is newer than both the durable version and any that is being written. */

@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.node;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -152,14 +151,7 @@ public final class RouterNode {
         }
         membership.start();
         floodfillServer.start(isFirstStart);
-        // A corrupt row must not make the network's time appear to have been set back.
-        getStoredRecords().values().stream()
-                .sorted(Comparator.comparingLong(
-                                (SignedRecord record) -> record.getHeader().publishTimeMillis())
-                        .reversed())
-                .filter(record -> record.hasValidSignature(environment.crypto()))
-                .findFirst()
-                .ifPresent(record -> clock.recordStoredTime(record.getHeader().publishTimeMillis()));
+        floodfillServer.findLatestPublishTimeMillis().ifPresent(clock::recordStoredTime);
         presence.start();
     }
 
