@@ -136,9 +136,7 @@ final class AnswerChecker {
 
     /** Returns whether a third of the floodfills ran without a fault from the crash until 5 s after the restart. */
     private boolean hasObservers(FaultInterval rollback) {
-        List<RouterTimeline> table = truth.getRouters().stream()
-                .filter(router -> router.isListedAt(rollback.fromMicros()))
-                .toList();
+        List<RouterTimeline> table = truth.getListedFloodfills(rollback.fromMicros());
         long observerCount = table.stream()
                 .filter(floodfill -> !floodfill.hasFault(fault -> !fault.kind().isClockSideEffect()
                         && fault.overlaps(

@@ -150,10 +150,14 @@ final class GroundTruth {
                 .orElseGet(() -> topology.joinMicros().applyAsLong(router.index()));
     }
 
-    boolean hasMajorityClockError(long startMicros, long endMicros) {
-        List<RouterTimeline> table = getRouters().stream()
-                .filter(router -> router.isListedAt(startMicros))
+    List<RouterTimeline> getListedFloodfills(long timeMicros) {
+        return getRouters().stream()
+                .filter(router -> router.isListedAt(timeMicros))
                 .toList();
+    }
+
+    boolean hasMajorityClockError(long startMicros, long endMicros) {
+        List<RouterTimeline> table = getListedFloodfills(startMicros);
         return 2
                         * table.stream()
                                 .filter(floodfill -> floodfill.hasWrongClock(startMicros, endMicros))
@@ -171,26 +175,25 @@ final class GroundTruth {
     private long getMaxSigningTimeMillis(Operation publish) {
         return publish.getEndWallTimeMillis()
                 + getRouter(publish.routerIndex()).faults().stream()
-                        .filter(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
-                                && publish.startMicros() <= fault.untilMicros()
-                                && fault.untilMicros() <= publish.endMicros())
+                        .filter(fault -> isClockCorrectedDuring(fault, publish))
                         .mapToLong(fault -> Math.max(0, fault.clockStepMillis()))
                         .sum();
     }
 
     /** Returns whether its router's wrong clock is corrected during {@code publish}. The history then lacks the time by which it signed. */
     boolean spansClockCorrection(Operation publish) {
-        return getRouter(publish.routerIndex())
-                .hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
-                        && publish.startMicros() <= fault.untilMicros()
-                        && fault.untilMicros() <= publish.endMicros());
+        return getRouter(publish.routerIndex()).hasFault(fault -> isClockCorrectedDuring(fault, publish));
+    }
+
+    private static boolean isClockCorrectedDuring(FaultInterval fault, Operation publish) {
+        return fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                && publish.startMicros() <= fault.untilMicros()
+                && fault.untilMicros() <= publish.endMicros();
     }
 
     /** Returns whether over two thirds of the floodfills restarted within {@code windowMicros} of {@code restartMicros}. */
     boolean isNetworkRestart(long restartMicros, long windowMicros) {
-        List<RouterTimeline> table = getRouters().stream()
-                .filter(router -> router.isListedAt(restartMicros))
-                .toList();
+        List<RouterTimeline> table = getListedFloodfills(restartMicros);
         long restartedCount = table.stream()
                 .filter(floodfill -> floodfill.hasFault(fault ->
                         fault.kind().isCrash() && Math.abs(fault.untilMicros() - restartMicros) <= windowMicros))
