@@ -75,7 +75,6 @@ final class ServedQuery implements IncomingRequest {
         return type;
     }
 
-    /** Returns whether the query was refused with a BUSY datagram, so that nothing about it needs to be remembered. */
     /** Returns whether a direct query of the last {@code maxAgeMillis} still awaits its pull or its upload. */
     boolean isDirectTransferPending(long maxAgeMillis) {
         return !QueryNonces.isExpiring(query.nonce())
@@ -83,6 +82,7 @@ final class ServedQuery implements IncomingRequest {
                 && environment.clock().getMonotonicMillis() - receivedAtMillis < maxAgeMillis;
     }
 
+    /** Returns whether the query was refused with a BUSY datagram, so that nothing about it needs to be remembered. */
     boolean isShed() {
         return shed;
     }

@@ -98,8 +98,7 @@ final class ReconciliationHandler {
     private long listVersions(ReconcileQuery query, ReconcileQuery.Comparison comparison, ByteWriter page) {
         ReconcileQuery.Window window = query.window();
         // A requester whose clock is too far ahead must see the live versions that it would leave out. Both clocks may
-        // be,
-        // so a catch-up leaves out nothing (R7).
+        // be, so a catch-up leaves out nothing (R7).
         long wallTimeMillis = Math.min(
                 window.wallTimeMillis(), environment.clock().getWallTimeMillis() + parameters.maxClockSkewMillis());
         for (RecordStore.Entry entry : store.getEntriesAfter(query.cursor())) {

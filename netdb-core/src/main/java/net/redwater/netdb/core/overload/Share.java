@@ -2,7 +2,7 @@ package net.redwater.netdb.core.overload;
 
 import net.redwater.netdb.core.runtime.Environment;
 
-/** The bandwidth of one {@link TrafficClass}.   */
+/** The bandwidth of one {@link TrafficClass}. */
 public final class Share {
     /** The burst that a share may send on its reservation, in milliseconds of the whole uplink. */
     private static final int BURST_MILLIS = 400;
