@@ -3,6 +3,7 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -35,12 +36,7 @@ class BusyClientTest {
 
     @Test
     void refusedLookupsWaitUntilTheDeadlineWithFewerAttemptsThanCalls() {
-        List<IncomingRequest> queries = new ArrayList<>();
-        fixture.getClosest()
-                .forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
-                    queries.add(request);
-                    request.refuse(new DirectoryReply.Busy(500).encode());
-                }));
+        List<IncomingRequest> queries = recordAndRefuseLookups(fixture.getClosest());
         DirectoryClient client = fixture.clientRouter.factory.createClient("heavy", fixture.clientRouter);
         List<OperationResult> results = new ArrayList<>();
         for (int index = 0; index < 100; index++) {
@@ -61,13 +57,7 @@ class BusyClientTest {
     /** Lookups of different keys share no attempts, so only the congestion window bounds them. */
     @Test
     void refusedLookupsOfDifferentKeysMakeBoundedAttempts() {
-        List<IncomingRequest> queries = new ArrayList<>();
-        fixture.floodfills
-                .values()
-                .forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
-                    queries.add(request);
-                    request.refuse(new DirectoryReply.Busy(500).encode());
-                }));
+        List<IncomingRequest> queries = recordAndRefuseLookups(fixture.floodfills.values());
         DirectoryClient client = fixture.clientRouter.factory.createClient("heavy", fixture.clientRouter);
         List<OperationResult> results = new ArrayList<>();
 
@@ -158,5 +148,14 @@ class BusyClientTest {
                 .isLessThan(14);
         assertThat(ProofOfWork.countBits(crypto, new StoreQuery(fixture.routingKey, new VersionStamp(1, 3), nonce)))
                 .isLessThan(14);
+    }
+
+    private static List<IncomingRequest> recordAndRefuseLookups(Collection<DirectoryFixture.Router> replicas) {
+        List<IncomingRequest> queries = new ArrayList<>();
+        replicas.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
+            queries.add(request);
+            request.refuse(new DirectoryReply.Busy(500).encode());
+        }));
+        return queries;
     }
 }

@@ -184,13 +184,8 @@ class ClientTest {
     void laterLookupReturnsTheVersionThatAnOverlappingOneHasAccepted() {
         SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
         SignedRecord newer = ((OperationResult.Saved) fixture.publish(2)).record();
-        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
         List<OperationResult> results = new ArrayList<>();
-        List<IncomingRequest> delayedRequests = new ArrayList<>();
-        client.lookup(fixture.records.service.address(), results::add);
-        fixture.advanceTime(15);
-        closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
-        client.lookup(fixture.records.service.address(), results::add);
+        List<IncomingRequest> delayedRequests = startOverlappingLookups(results);
         fixture.advanceTime(100);
         assertThat(results).hasSize(1);
 
@@ -211,13 +206,8 @@ class ClientTest {
     void laterLookupWithOlderAnswersReturnsTheVersionThatAnEarlierOneHasAccepted() {
         SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
         fixture.publish(2);
-        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
         List<OperationResult> results = new ArrayList<>();
-        List<IncomingRequest> delayedRequests = new ArrayList<>();
-        client.lookup(fixture.records.service.address(), results::add);
-        fixture.advanceTime(15);
-        closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
-        client.lookup(fixture.records.service.address(), results::add);
+        List<IncomingRequest> delayedRequests = startOverlappingLookups(results);
         fixture.advanceTime(85);
         assertThat(results).hasSize(1);
 
@@ -414,5 +404,16 @@ class ClientTest {
 
     private void serveEverywhere(SignedRecord record) {
         closest.forEach(router -> router.serveRecord(record));
+    }
+
+    /** Starts two lookups of one identity, and returns the queries of the second, which no replica answers. */
+    private List<IncomingRequest> startOverlappingLookups(List<OperationResult> results) {
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        List<IncomingRequest> delayedRequests = new ArrayList<>();
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.advanceTime(15);
+        closest.forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, delayedRequests::add));
+        client.lookup(fixture.records.service.address(), results::add);
+        return delayedRequests;
     }
 }
