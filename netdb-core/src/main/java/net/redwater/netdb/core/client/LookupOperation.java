@@ -220,7 +220,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         boolean confirmed = strength == ReadTally.Strength.CONFIRMED_READ;
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
         rolledBack = isRolledBack();
-        SignedRecord record = rolledBack ? findRetainedRecord(seenVersion.stamp()) : tally.getNewestRecord();
+        SignedRecord record = rolledBack ? findRetainedRecord(seenVersion.stamp(), confirmed) : tally.getNewestRecord();
         if (record != null) {
             saveVersion(
                     record,
@@ -254,9 +254,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 : versionSlot.isSuperseded(record) || versionSlot.isRetired(record);
     }
 
-    /** The copy replaces only an older live record. Replicas that have none are no evidence that it is the newest. */
-    private @Nullable SignedRecord findRetainedRecord(VersionStamp stamp) {
-        return tally.hasLiveRecord() ? context.retainedRecords().findRecord(target.getKey(), stamp) : null;
+    /** The copy replaces an older live record, or the expired one of a confirmed read. Sybils can hide a newer one from any other read. */
+    private @Nullable SignedRecord findRetainedRecord(VersionStamp stamp, boolean confirmed) {
+        return tally.hasLiveRecord() || (confirmed && tally.getNewestRecord() != null)
+                ? context.retainedRecords().findRecord(target.getKey(), stamp)
+                : null;
     }
 
     private OperationResult createResult(SignedRecord record, boolean confirmed) {

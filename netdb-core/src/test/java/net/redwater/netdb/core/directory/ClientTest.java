@@ -153,6 +153,25 @@ class ClientTest {
                         found -> assertThat(found.record().getStamp()).isEqualTo(newer.getStamp()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, FOUND", "4, UNAVAILABLE"})
+    void acceptedVersionReplacesAnExpiredOneOnlyInAConfirmedRead(
+            int crashedCount, OperationResult.Status expectedStatus) {
+        SignedRecord expired = fixture.records.createInvalid(RejectionReason.EXPIRED, nowMillis);
+        SignedRecord newer = ((OperationResult.Saved) fixture.publish(1)).record();
+        DirectoryClient client = fixture.clientRouter.factory.createClient("reader", fixture.clientRouter);
+        Supplier<OperationResult> lookup =
+                () -> fixture.awaitResult(callback -> client.lookup(fixture.records.service.address(), callback));
+        serveEverywhere(expired);
+        closest.subList(0, 4).forEach(router -> router.serveRecord(newer));
+        assertThat(lookup.get()).isInstanceOf(OperationResult.Found.class);
+
+        serveEverywhere(expired);
+        closest.subList(0, crashedCount).forEach(router -> router.host.crashProcess());
+
+        assertThat(lookup.get().getStatus()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void slowLookupReturnsTheVersionThatAConcurrentOneHasAccepted() {
         SignedRecord older = ((OperationResult.Saved) fixture.publish(1)).record();
