@@ -25,10 +25,16 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
     /** A random table needs a few hundred regions, but positions can be chosen so that their number grows exponentially. */
     private static final int MAX_REGION_COUNT = 2048;
 
-    /** Returns gaps over all of {@code range}, for a restart or else for a lost disk. */
-    List<Gap> createDiskGaps(ReplicaRange range, boolean isRestart) {
+    /** Returns gaps over the ranges in all of {@code tables}, for a restart or else for a lost disk. */
+    List<Gap> createDiskGaps(List<FloodfillTable> tables, boolean isRestart) {
+        List<ReplicaRange> ranges = tables.stream().map(placement::getRange).toList();
         Gap gap = createUnboundedGap(isRestart, minStartMillis);
-        return splitRegion(KeyRegion.ALL, range::intersects, table).stream()
+        // No session copies a region that is only partly in a range, so the scheduled tables split the regions too.
+        return splitRegion(
+                        KeyRegion.ALL,
+                        region -> ranges.stream().anyMatch(range -> range.intersects(region)),
+                        tables.toArray(FloodfillTable[]::new))
+                .stream()
                 .map(region -> addCurrentGroups(gap, region))
                 .toList();
     }

@@ -340,7 +340,7 @@ final class ReadinessTracker {
     private void openDiskGaps(boolean isRestart) {
         retiredRanges.clear();
         state.gaps = state.gaps.stream().filter(gap -> !gap.isRestart()).toList();
-        addGaps(createPlanner().createDiskGaps(mergeRanges(state.ranges), isRestart));
+        addGaps(createPlanner().createDiskGaps(plannedTables, isRestart));
         // These sessions prove nothing yet, but move the bulk of the records.
         antiEntropy.getPeerPositions().forEach(position -> antiEntropy.requestSession(position, processStartMillis));
     }
