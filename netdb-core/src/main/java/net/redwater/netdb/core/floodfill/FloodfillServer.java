@@ -22,7 +22,7 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
-/** A router's floodfill role. It costs nothing, and refuses every request, until the router has been in a table. */
+/** A router's floodfill role. It costs nothing, and refuses every request, until the router may have been in a table. */
 public final class FloodfillServer implements RequestHandler {
     /** The request types for which this server is to be registered. */
     public static final List<RequestType> REQUEST_TYPES = List.of(
@@ -43,6 +43,7 @@ public final class FloodfillServer implements RequestHandler {
     private final int maxRecordCount;
 
     private @Nullable Replica replica;
+    private boolean hasRunBefore;
 
     public FloodfillServer(
             Environment environment,
@@ -63,6 +64,7 @@ public final class FloodfillServer implements RequestHandler {
 
     /** {@code isFirstStart} is the host's evidence that this identity has never run. */
     public void start(boolean isFirstStart) {
+        hasRunBefore = !isFirstStart;
         boolean isFoundersFirstStart = isFirstStart && membership.getTable().contains(identity.key());
         // A floodfill that was removed while it was down still serves its records to reconciliation (R7, R9).
         if (isFoundersFirstStart || hasRows(Storage.Table.REPLICA_STATE) || hasRows(Storage.Table.RECORDS)) {
@@ -107,7 +109,10 @@ public final class FloodfillServer implements RequestHandler {
     }
 
     private void handleMembershipChange() {
-        if (replica == null && membership.getWriteTables().stream().anyMatch(table -> table.contains(identity.key()))) {
+        // A volunteer with an erased disk may be a removed replica, whose successors wait for its empty listing (R7).
+        if (replica == null
+                && ((hasRunBefore && !membership.isOptedOut())
+                        || membership.getWriteTables().stream().anyMatch(table -> table.contains(identity.key())))) {
             replica = createReplica(false);
         }
         if (replica != null) {

@@ -152,6 +152,7 @@ final class DirectoryFixture {
         Runnable lastDemandListener;
         int firstTunnelName = 1;
         TableState tableState = TableState.WRITABLE;
+        boolean knowsRetiredTables = true;
         private boolean isolated;
         private boolean hasStarted;
 
@@ -208,7 +209,9 @@ final class DirectoryFixture {
 
         @Override
         public List<FloodfillTable> getWriteTables() {
-            return Stream.concat(retiredTables.stream(), Stream.of(table)).toList();
+            return knowsRetiredTables
+                    ? Stream.concat(retiredTables.stream(), Stream.of(table)).toList()
+                    : List.of(table);
         }
 
         @Override

@@ -228,6 +228,24 @@ class FloodfillTest {
     }
 
     @Test
+    void catchUpEndsWhenTheRemovedReplicasReturnWithErasedDisks() {
+        DirectoryFixture network = new DirectoryFixture(8);
+        List<DirectoryFixture.Router> removed = network.getClosest().subList(0, 5);
+        network.publish(1);
+        network.removeFloodfills(removed);
+        network.advanceTime(10_000);
+        assertThat(network.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+
+        for (DirectoryFixture.Router router : removed) {
+            router.host.getStorage().eraseTables();
+            router.knowsRetiredTables = false;
+            router.restart();
+        }
+
+        assertThat(network.lookup()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
     void twoPeersCannotFillTheStoreOfAReplicaThatCatchesUp() {
         DirectoryFixture network = new DirectoryFixture(8);
         List<DirectoryFixture.Router> routers = network.getClosest();
