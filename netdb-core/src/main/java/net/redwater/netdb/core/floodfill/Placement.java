@@ -101,6 +101,13 @@ final class Placement {
         return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
     }
 
+    /** Polls early if a peer's table gives this floodfill more than its own does, because that peer's catch-up waits for it (R7). */
+    void checkExpectedRange(ReplicaRange expectedRange) {
+        if (!getRange(membership.getTable()).covers(expectedRange)) {
+            membership.checkForChanges();
+        }
+    }
+
     boolean isWriteReplica(RoutingKey routingKey) {
         List<FloodfillTable> writeTables = membership.getWriteTables();
         if (!writeTables.equals(tables)) {

@@ -53,6 +53,7 @@ final class ReconciliationHandler {
         if (!query.isOutdated(logId)) {
             if (query.isCoverageRequested()) {
                 readinessTracker.recordServedCatchUp();
+                placement.checkExpectedRange(query.window().peerRange());
                 page.writeSizedBytes(
                         readinessTracker.getCoverage().encode(query.window().range(), MAX_COVERAGE_BYTES));
             }

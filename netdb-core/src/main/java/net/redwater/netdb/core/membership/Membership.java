@@ -70,6 +70,8 @@ public final class Membership implements MembershipView, RequestHandler {
     private Cancellable expiryTimer = Cancellable.NONE;
     private Cancellable removalTimer = Cancellable.NONE;
     private HotKeyList hotKeys = HotKeyList.EMPTY;
+    private Runnable recordLossListener = () -> {};
+    private boolean recordsLost;
     private boolean started;
 
     private @Nullable SharedSettings otherSettings;
@@ -122,6 +124,16 @@ public final class Membership implements MembershipView, RequestHandler {
     /** Declares that this identity has run before, which an erased disk does not show. Call it before {@link #start}. */
     public void recordRestart() {
         local.recordRestart();
+    }
+
+    /** Tells the routers that poll this one that it has restarted with an empty record store. */
+    public void reportRecordLoss() {
+        server.reportRecordLoss();
+    }
+
+    /** Runs {@code listener} when all voters of a poll report an empty record store, and those of the previous poll did not. */
+    public void setRecordLossListener(Runnable listener) {
+        recordLossListener = listener;
     }
 
     /** Volunteers as a floodfill at {@code endpoint}. A later call with another endpoint keeps the age. */
@@ -271,6 +283,11 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public void checkForChanges() {
+        refresher.checkForChanges();
+    }
+
+    @Override
     public HotKeyList getHotKeys() {
         return hotKeys;
     }
@@ -336,6 +353,10 @@ public final class Membership implements MembershipView, RequestHandler {
         hotKeys = hotKeys.applyVotes(result.hotKeyVotes());
         RosterDelta delta = result.delta();
         if (delta != null && !local.isCutOff()) {
+            if (result.availability().recordsLost() && !recordsLost) {
+                recordLossListener.run();
+            }
+            recordsLost = result.availability().recordsLost();
             // After a pause the expiry timer may not have run yet, and listeners must see both transitions.
             notifyListeners();
             RosterDelta adopted =

@@ -81,6 +81,9 @@ public interface MembershipView {
         return null;
     }
 
+    /** Hints that another floodfill has a newer table, which may cause an early poll. */
+    default void checkForChanges() {}
+
     /** Returns the hot keys on which the latest poll's floodfills agreed. No lookup of this router affects them (R12). */
     default HotKeyList getHotKeys() {
         return HotKeyList.EMPTY;

@@ -152,6 +152,9 @@ public final class RouterNode {
         membership.start();
         floodfillServer.start(isFirstStart);
         floodfillServer.findLatestPublishTimeMillis().ifPresent(clock::recordStoredTime);
+        if (!isFirstStart && floodfillServer.findLatestPublishTimeMillis().isEmpty()) {
+            membership.reportRecordLoss();
+        }
         presence.start();
     }
 

@@ -92,6 +92,7 @@ public final class Presence implements RelaySource {
     public void start() {
         monitor.loadPreviousResult();
         membership.addListener(this::handleMembershipChange);
+        membership.setRecordLossListener(this::republishRecord);
         handleMembershipChange();
         if (settings.floodfillMode() == FloodfillMode.AUTO) {
             schedulePolicyCheck();
@@ -158,6 +159,13 @@ public final class Presence implements RelaySource {
         if (!current.equals(advertisement)) {
             advertisement = current;
             publishRecord(current);
+        }
+    }
+
+    /** Floodfills without router records serve no relay sample, so no router that starts could build a tunnel. */
+    private void republishRecord() {
+        if (advertisement != null) {
+            publishRecord(advertisement);
         }
     }
 

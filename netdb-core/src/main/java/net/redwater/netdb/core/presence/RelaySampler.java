@@ -14,6 +14,7 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.tunnel.RelaySource;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
@@ -37,11 +38,15 @@ final class RelaySampler implements RelaySource {
     private static final long MIN_REFRESH_DELAY_MILLIS = 10_000;
     private static final long MAX_REFRESH_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
 
+    /** In this time every router polls, and publishes its record again if the floodfills have lost it. */
+    private static final long URGENT_PERIOD_MILLIS = 30_000;
+
     private final PresenceContext context;
     private final RecordValidator validator;
     private final Backoff retryBackoff;
     private final Backoff earlyRefreshBackoff;
     private List<Contact> relays = List.of();
+    private long startMillis;
 
     RelaySampler(PresenceContext context) {
         this.context = context;
@@ -54,6 +59,7 @@ final class RelaySampler implements RelaySource {
 
     /** Call it once, when the floodfill table is first ready. */
     void start() {
+        startMillis = context.environment().clock().getMonotonicMillis();
         requestSample();
     }
 
@@ -110,16 +116,13 @@ final class RelaySampler implements RelaySource {
 
     /** Refreshes a sample with few plain relays early, because a new network's floodfills start before the others. */
     private void scheduleRefresh() {
-
-        FloodfillTable table = context.membership().getTable();
-        long plainRelayCount = relays.stream()
-                .filter(relay -> !table.contains(relay.routerKey()))
-                .count();
-        if (relays.size() < TunnelLimits.RELAY_COUNT) {
+        if (isSampleUrgent()) {
+            scheduleRetry();
+        } else if (relays.size() < TunnelLimits.RELAY_COUNT) {
             context.schedule(MAX_RETRY_DELAY_MILLIS, this::requestSample);
         } else {
             context.scheduleRefresh(
-                    plainRelayCount < SUFFICIENT_SAMPLE_SIZE
+                    countPlainRelays() < SUFFICIENT_SAMPLE_SIZE
                             ? earlyRefreshBackoff.generateDelayMillis()
                             : MAX_REFRESH_DELAY_MILLIS,
                     this::requestSample);
@@ -132,7 +135,27 @@ final class RelaySampler implements RelaySource {
     }
 
     private void scheduleRetry() {
-        context.schedule(retryBackoff.generateDelayMillis(), this::pollOneSource);
+        if (isSampleUrgent()) {
+            context.schedule(MIN_RETRY_DELAY_MILLIS, this::requestSample);
+        } else {
+            context.schedule(retryBackoff.generateDelayMillis(), this::pollOneSource);
+        }
+    }
+
+    /** A member of a small table may reach too few other floodfills for a tunnel. Such routers are too few to need a backoff at first. */
+    private boolean isSampleUrgent() {
+        FloodfillTable table = context.membership().getTable();
+        return table.size() < ReplicaGroups.GROUP_SIZE
+                && table.contains(context.identity().key())
+                && countPlainRelays() < TunnelLimits.RELAY_COUNT
+                && context.environment().clock().getMonotonicMillis() - startMillis < URGENT_PERIOD_MILLIS;
+    }
+
+    private long countPlainRelays() {
+        FloodfillTable table = context.membership().getTable();
+        return relays.stream()
+                .filter(relay -> !table.contains(relay.routerKey()))
+                .count();
     }
 
     /** Waits with single queries, because all routers of a new network retry at the same time. */

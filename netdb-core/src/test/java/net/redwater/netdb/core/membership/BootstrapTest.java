@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,31 @@ class BootstrapTest {
             cluster.getRouter(index).start();
         }
         cluster.waitForAgreement(founderCount, 1200);
+    }
+
+    @Test
+    void floodfillsThatHaveLostTheirRosterDoNotResetARoutersTableToTheFounders() {
+        MembershipCluster cluster = new MembershipCluster(4);
+        cluster.addRouter();
+        MembershipCluster.startAsTable(cluster.getRouters(0, 5));
+        MembershipRouter router = cluster.addRouter().start();
+        cluster.waitForAgreement(5, 5000);
+        Endpoint endpoint = router.getHost().getEndpoint();
+        // Without polls of their own, the founders keep the roster with which they start.
+        cluster.getNetwork()
+                .setFilter(datagram -> datagram.source().equals(endpoint)
+                        || datagram.destination().equals(endpoint));
+
+        for (MembershipRouter founder : cluster.getRouters(0, 4)) {
+            founder.crash();
+            founder.getHost().getStorage().eraseTables();
+            founder.start();
+        }
+        router.crash();
+        router.start();
+        cluster.advanceTime(2000);
+
+        assertThat(router.getFloodfills()).hasSize(5);
     }
 
     @Test

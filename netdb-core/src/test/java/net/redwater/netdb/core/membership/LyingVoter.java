@@ -40,6 +40,7 @@ final class LyingVoter implements RequestHandler {
                         new Vote(
                                         Vote.Freshness.FRESH,
                                         false,
+                                        false,
                                         cluster.getWallMillis(),
                                         true,
                                         roster.getDigest(),

@@ -69,6 +69,7 @@ class MassJoinTest {
         byte[] vote = new Vote(
                         Vote.Freshness.FRESH,
                         true,
+                        false,
                         cluster.getWallMillis(),
                         true,
                         roster.getDigest(),

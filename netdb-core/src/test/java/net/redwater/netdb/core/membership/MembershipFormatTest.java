@@ -85,6 +85,7 @@ class MembershipFormatTest {
         Vote vote = new Vote(
                 List.of(Vote.Freshness.values()).get(Math.floorMod(second, 3)),
                 flag,
+                second % 2 == 0,
                 millis,
                 !flag,
                 new Digest(first, second),

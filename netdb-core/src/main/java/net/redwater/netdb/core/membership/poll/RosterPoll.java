@@ -49,6 +49,7 @@ public final class RosterPoll {
      * How the sample responded. BUSY counts as a reply (O4).
      *
      * @param cutOffPeers the peers whose votes do not count, because they may have been removed
+     * @param recordsLost whether all voters have just restarted with empty record stores
      * @param stalled whether this router was itself paused or overloaded
      * @param otherSettings null unless at least half of the peers have another network file
      */
@@ -58,9 +59,11 @@ public final class RosterPoll {
             boolean anyReplied,
             boolean majorityReplied,
             boolean overloaded,
+            boolean recordsLost,
             boolean stalled,
             @Nullable SharedSettings otherSettings) {
-        static final Availability NONE = new Availability(List.of(), List.of(), false, false, false, false, null);
+        static final Availability NONE =
+                new Availability(List.of(), List.of(), false, false, false, false, false, null);
     }
 
     /**
@@ -104,6 +107,10 @@ public final class RosterPoll {
     private final VoteTally tally;
     private final Consumer<Result> callback;
     private final long startMonotonicMillis;
+
+    /** Whether this router has a table, and its roster is no longer that of the founders. */
+    private final boolean hasChangedRoster;
+
     private final Priority priority;
     private final ClockComparison.Start clockStart;
     private final Consumer<ClockComparison> clockListener;
@@ -128,6 +135,7 @@ public final class RosterPoll {
         tally = new VoteTally(context.cache(), local.getRoster());
         versions.forEach(tally::addRoster);
         startMonotonicMillis = context.getMonotonicMillis();
+        hasChangedRoster = !local.lacksTable() && !local.getRoster().equals(context.getFounders());
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;
         clockStart = new ClockComparison.Start(context.clock(), context.admission());
     }
@@ -175,7 +183,7 @@ public final class RosterPoll {
                 sample.wereAllAwaited(
                         getReplyCount(sample),
                         response.replies().size() + response.refusals().size())));
-        votes.removeIf(received -> received.vote().freshness() == Vote.Freshness.CUT_OFF);
+        votes.removeIf(received -> !isCounted(received.vote()));
         List<ReceivedVote> freshVotes = votes.stream()
                 .filter(received -> received.vote().freshness() == Vote.Freshness.FRESH)
                 .toList();
@@ -204,6 +212,17 @@ public final class RosterPoll {
         advanceDownloads(1);
     }
 
+    /** A floodfill that has lost its roster starts from the founders. That is no vote for undoing every change since then. */
+    private boolean isCounted(Vote vote) {
+        return switch (vote.freshness()) {
+            case FRESH -> true;
+            case STALE ->
+                !hasChangedRoster
+                        || !vote.rosterDigest().equals(context.getFounders().getDigest());
+            case CUT_OFF -> false;
+        };
+    }
+
     private Availability assessAvailability(
             Response response, PeerSample sample, List<ReceivedVote> votes, boolean stalled) {
         List<Contact> silentPeers = new ArrayList<>(sample.peers());
@@ -223,6 +242,7 @@ public final class RosterPoll {
                 replyCount > 0,
                 replyCount >= sample.getMajorityCount(),
                 2 * overloadedCount > replyCount,
+                votes.stream().allMatch(received -> received.vote().recordsLost()),
                 stalled,
                 findOtherSettings(response, votes.size() + (sample.includesSelf() ? 1 : 0)));
     }

@@ -8,6 +8,7 @@ import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.RosterSketch;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
@@ -29,12 +30,18 @@ public final class RosterServer {
     private final LocalRoster local;
     private final HotKeyRegistry hotKeys;
     private final LeakyBucket recentPolls;
+    private long recordLossReportEndMillis = Long.MIN_VALUE;
 
     public RosterServer(MembershipContext context, LocalRoster local, HotKeyRegistry hotKeys) {
         this.hotKeys = hotKeys;
         this.context = context;
         this.local = local;
         recentPolls = new LeakyBucket(MAX_POLLS_PER_MILLISECOND, context.getMonotonicMillis());
+    }
+
+    /** Sets {@link Vote#recordsLost} until every ready router has polled. */
+    public void reportRecordLoss() {
+        recordLossReportEndMillis = context.getMonotonicMillis() + SlotSchedule.MAX_VIEW_LAG_MILLIS;
     }
 
     public void handlePoll(IncomingRequest request, ByteReader reader) {
@@ -61,6 +68,7 @@ public final class RosterServer {
         Vote vote = new Vote(
                 getFreshness(),
                 recordPolls(1),
+                context.getMonotonicMillis() < recordLossReportEndMillis,
                 context.clock().getSystemTimeMillis(),
                 context.clock().isSystemClockVerified(),
                 roster.getDigest(),

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * The reply to a poll.
  *
  * @param overloaded whether the voter gets so many polls that new routers should wait
+ * @param recordsLost whether the voter has just restarted with an empty record store
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  */
 public record Vote(
         Freshness freshness,
         boolean overloaded,
+        boolean recordsLost,
         long wallMillis,
         boolean clockVerified,
         Digest rosterDigest,
@@ -40,12 +42,17 @@ public record Vote(
     }
 
     private static final List<Freshness> FRESHNESS_VALUES = List.of(Freshness.values());
+    private static final int OVERLOADED_FLAG = 1;
+    private static final int RECORDS_LOST_FLAG = 2;
 
     public static Vote decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
+        Freshness freshness = FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1));
+        int flags = reader.readBoundedU8("vote flags", OVERLOADED_FLAG | RECORDS_LOST_FLAG);
         Vote vote = new Vote(
-                FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1)),
-                reader.readBoolean(),
+                freshness,
+                (flags & OVERLOADED_FLAG) != 0,
+                (flags & RECORDS_LOST_FLAG) != 0,
                 Member.readTime(reader),
                 reader.readBoolean(),
                 Digest.read(reader),
@@ -71,7 +78,7 @@ public record Vote(
         ByteWriter writer = rosterDigest
                 .write(new ByteWriter()
                         .writeU8(FRESHNESS_VALUES.indexOf(freshness))
-                        .writeBoolean(overloaded)
+                        .writeU8((overloaded ? OVERLOADED_FLAG : 0) | (recordsLost ? RECORDS_LOST_FLAG : 0))
                         .writeLong(wallMillis)
                         .writeBoolean(clockVerified))
                 .writeU16(pageCount)

@@ -1,0 +1,28 @@
+# Recovery after many floodfills lose their disks
+
+## Problem
+
+On `7b8dd2c8`, 11 of seeds 100,000 to 111,999 failed calls in the patterns for retired keys, mass outages, membership changes and even
+splits. So did 16 of the retired-key seeds from 80,000 to 99,999. Traces of gaps, polls and answers on that commit showed seven causes.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 102698, 103786 and most others | All reachable floodfills of a table of 3 or 4 lost their disks. No router record was left until the hourly republish, so none served a relay sample, and 2 other floodfills make no tunnel. | Votes report the loss, and routers republish. |
+| 103274, 108874 | One floodfill missed a removal, and needed two periodic polls, about 30 s, to adopt it. A catch-up without a read quorum waits until every member knows its groups. | The query of a catch-up makes that member poll early. |
+| 102410 | A removed floodfill that was no founder returned with an erased disk. It refused reconciliation until it was listed again, 22 s later, and its successors awaited it. | A volunteer that has run before serves reconciliation at once. |
+| 87274, 88746 | Erased floodfills voted for the founders' roster with which they had started, and were most of a poll. Routers dropped every later member for 25 s. | Those votes do not count for a router whose roster has changed. |
+| 101729 | A new floodfill's gaps were split by the current table, in which it had no range. Sessions copy only the scheduled range, so regions on its border stayed open, and delegated stores there were refused. | The scheduled tables split them too. |
+| 103523 | A reader had accepted an unsaved version behind a partition. The replicas had an older one, which had expired, so the reader did not use its copy. | A confirmed read allows the copy. |
+| 111046 | The checker counted floodfills as restarted although an overlapping crash kept them down, and so assumed a restart of the network. | Corrected. |
+
+Each change has a directed test. Those of the first four rows and of 103523 were run on `7b8dd2c8`, and fail there.
+
+## Relays without router records
+
+| Option | Result |
+|---|---|
+| Complete an empty sample with floodfills | Not built: the fallback does that already, and 2 are too few. |
+| Use the routers that poll as relays | Not built: a poll carries no identity, and its source may be behind a NAT. |
+| Republish when most voters report a loss | Not built. If 20% of the floodfills lie, they are most of 6% of the polls, which is about 9 times the stores of router records (calculated). |
+| Republish when all voters do | Violations fell from 141 to 0 in 103786, and from 7 to 1 in 102698. One floodfill that kept its records is a source for the others. |
+| That, and members of a small table sample without a backoff for 30 s (chosen) | 0 in 102698. Before, a retry came every 4 s and first asked one floodfill, which could be the absent one. |
