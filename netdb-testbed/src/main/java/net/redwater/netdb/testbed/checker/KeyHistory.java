@@ -117,14 +117,15 @@ final class KeyHistory {
     }
 
     /**
-     * Returns whether the newest version before the end of {@code lookup}, or the newest save before its start, is dated beyond the
+     * Returns whether the newest save before the start of {@code lookup}, or a newer version from before its end, is dated beyond the
      * skew in the reader's future, because its publisher shared a clock error with half of the floodfills. No reader may accept it.
      */
     boolean isNewestVersionFutureDated(Operation lookup, GroundTruth truth) {
-        return Stream.of(
-                        findNewest(publish -> publish.startMicros() <= lookup.endMicros()),
-                        findNewestSave(lookup.startMicros()))
-                .anyMatch(publish -> publish != null && truth.isFutureDated(publish, lookup.getStartWallTimeMillis()));
+        Operation save = findNewestSave(lookup.startMicros());
+        return streamPublishes()
+                .filter(publish -> publish.startMicros() <= lookup.endMicros()
+                        && (save == null || publish.version() >= save.version()))
+                .anyMatch(publish -> truth.isFutureDated(publish, lookup.getStartWallTimeMillis()));
     }
 
     /** Returns the neighborhood in which a router whose clock shows {@code wallTimeMillis} looks for the key. */

@@ -49,6 +49,21 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 1"})
+    void futureDatedVersionExcusesAFailureOnlyUntilANewerOneIsSaved(boolean saved, int violationCount) {
+        run.addSave(1, true);
+        stepClocks(SyntheticRun.PUBLISHER, 12, 3600);
+        run.addPublish(20, SyntheticRun.toMicros(20) / 1000, UNAVAILABLE);
+        if (saved) {
+            run.addSave(40, true);
+        } else {
+            run.addPublish(40, SyntheticRun.toMicros(40) / 1000, UNAVAILABLE);
+        }
+        run.addLookup(60, UNAVAILABLE);
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
     @Test
     void extendsNoExpiryForAPublisherWithinTheToleratedError() {
         long version = SyntheticRun.toMicros(20 - 30) / 1000;
