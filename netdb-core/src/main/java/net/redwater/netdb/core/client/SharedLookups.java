@@ -48,9 +48,14 @@ final class SharedLookups {
             lookups.add(new SharedLookup(target, lookups));
         }
         SharedLookup lookup = lookups.get(lookups.size() - 1);
-        Call call = new Call(callback, context.getMonotonicMillis());
+        Call call = new Call(callback, getRunningMillis());
         lookup.addCall(call);
         return () -> lookup.removeCall(call);
+    }
+
+    /** Calls are timed without suspends, because one may be confirmed only after a later call has begun. */
+    private long getRunningMillis() {
+        return context.environment().clock().getRunningMillis();
     }
 
     private static final class Call {
@@ -93,9 +98,16 @@ final class SharedLookups {
                 ticket.acquirePermit(AttemptQueue.Rank.LOOKUP, this::start);
             }
             if (!started) {
-                call.timer = context.schedule(
-                        AttemptScheduler.OPERATION_TIMEOUT_MILLIS,
-                        () -> finishCall(call, TimeoutCause.describeTimeout(context, true, 0, 0)));
+                scheduleTimeout(call);
+            }
+        }
+
+        private void scheduleTimeout(Call call) {
+            long leftMillis = call.startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS - getRunningMillis();
+            if (leftMillis > 0) {
+                call.timer = context.schedule(leftMillis, () -> scheduleTimeout(call));
+            } else {
+                finishCall(call, TimeoutCause.describeTimeout(context, true, 0, 0));
             }
         }
 
@@ -133,7 +145,7 @@ final class SharedLookups {
                     startMillis = Math.min(startMillis, call.startMillis);
                 }
             }
-            operation = starter.start(target, ticket, context.getMonotonicMillis() - startMillis, this::handleResult);
+            operation = starter.start(target, ticket, getRunningMillis() - startMillis, this::handleResult);
         }
 
         private void handleResult(OperationResult result) {
