@@ -3,6 +3,7 @@ package net.redwater.netdb.core.client;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.ClockJump;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,15 @@ final class ResultTimeCheck {
         int comparison = compareEpochs(getExcessOffsetMillis());
         if (comparison > 0 || (comparison < 0 && result instanceof OperationResult.NotFound)) {
             return createFailure("the key is in another epoch by");
+        }
+        ClockJump jump = clock.getSharedJump();
+        // Only an earlier step can have dated such a record. Its successor after the correction is in the former epoch
+        // only.
+        if (result instanceof OperationResult.Found found
+                && jump.hasSkipped(found.record().getHeader().publishTimeMillis(), getMaxSkewMillis())
+                && compareEpochs(-jump.offsetMillis()) < 0) {
+            return new OperationResult.Unavailable("the network's time has advanced by " + jump.offsetMillis() / 1000
+                    + " s into another epoch, and the record is dated within the skipped time");
         }
         long rewindMillis =
                 -clock.getRecentAdjustmentMillis(context.network().parameters().getMaxRetentionMillis());

@@ -28,6 +28,7 @@ import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.membership.state.TableTimeline;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.RedundancyBudget;
@@ -56,6 +57,7 @@ public final class Membership implements MembershipView, RequestHandler {
 
     private final MembershipContext context;
     private final MembershipStore store;
+    private final SystemClockHistory clockHistory;
     private final TableTimeline timeline;
     private final LocalRoster local;
     private final HotKeyRegistry hotKeyRegistry;
@@ -98,13 +100,14 @@ public final class Membership implements MembershipView, RequestHandler {
                 new ClockOffsetEstimator(),
                 SharedSettings.of(network));
         store = new MembershipStore(context);
+        clockHistory = new SystemClockHistory(context, store);
         timeline = new TableTimeline(context, this::notifyListeners);
         local = new LocalRoster(context, store, timeline);
         hotKeyRegistry = new HotKeyRegistry(context, local);
-        server = new RosterServer(context, local, hotKeyRegistry);
+        server = new RosterServer(context, local, hotKeyRegistry, clockHistory);
         prober = new Prober(context);
 
-        ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, this::reconcileState);
+        ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, clockHistory, this::reconcileState);
         refresher = new RosterRefresher(context, local, clockVerifier::handlePollComparison, this::handlePollResult);
         enrollment = new Enrollment(context, local, store);
     }
@@ -112,6 +115,7 @@ public final class Membership implements MembershipView, RequestHandler {
     /** Loads the stored state and starts polling. A router that its table lists is opted in without being asked. */
     public void start() {
         started = true;
+        clockHistory.load();
         enrollment.load();
         local.load(enrollment.getEntry() != null);
         if (enrollment.getEntry() != null) {
@@ -333,8 +337,7 @@ public final class Membership implements MembershipView, RequestHandler {
         // A floodfill with other settings serves no key, so it asks to be removed.
         ProbeReply reply = new ProbeReply(
                 enrollment.isOptedOut() || findSettingsMismatch() != null,
-                context.clock().getSystemTimeMillis(),
-                context.clock().isSystemClockVerified(),
+                clockHistory.getTime(),
                 context.clock().getContinuousMillis(),
                 enrollment.getClaimedId(),
                 gossipChecksum);

@@ -31,6 +31,11 @@ public interface Clock {
         return 0;
     }
 
+    /** Returns the jump by which most floodfills came to the wall time, as they stated at its latest verification. */
+    default ClockJump getSharedJump() {
+        return ClockJump.NONE;
+    }
+
     /** Returns how far the wall time is ahead of a time that most floodfills show and this router has refused; else 0. */
     default long getDisputedOffsetMillis() {
         return 0;

@@ -42,6 +42,7 @@ public final class NetworkClock implements Clock, Scheduler {
     /** The running time of the latest change of that sum. */
     private long adjustmentTimeMillis;
 
+    private ClockJump sharedJump = ClockJump.NONE;
     private long disputedOffsetMillis;
     private long storedTimeMillis = Long.MIN_VALUE;
     private long suspendedMillis;
@@ -154,6 +155,26 @@ public final class NetworkClock implements Clock, Scheduler {
         recentAdjustmentMillis = wallMillis - Math.max(wallMillis, storedTimeMillis);
         adjustmentTimeMillis = getRunningMillis();
         storedTimeMillis = Long.MIN_VALUE;
+    }
+
+    /** Makes the time before {@code jump}, which led to the current wall time, the reference of {@link #getRecentAdjustmentMillis}. */
+    public void restoreAdjustment(ClockJump jump) {
+        recentAdjustmentMillis = jump.offsetMillis();
+        adjustmentTimeMillis = getRunningMillis() - Math.max(0, getWallTimeMillis() - jump.timeMillis());
+    }
+
+    /** Returns the adjustments that {@link #getRecentAdjustmentMillis} counts, with the wall time of the latest. */
+    public ClockJump getAdjustmentJump() {
+        return new ClockJump(getWallTimeMillis() - (getRunningMillis() - adjustmentTimeMillis), recentAdjustmentMillis);
+    }
+
+    @Override
+    public ClockJump getSharedJump() {
+        return sharedJump;
+    }
+
+    public void setSharedJump(ClockJump jump) {
+        sharedJump = jump;
     }
 
     @Override

@@ -46,7 +46,8 @@ class ClockComparisonTest {
                         PEER_COUNT,
                         OptionalLong.empty(),
                         PEER_COUNT - agreeingCount,
-                        0);
+                        0,
+                        List.of());
                 assertThat(comparison.confirmsAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
                         .isEqualTo(2 * agreeingCount > PEER_COUNT || 3 * verifiedCount > PEER_COUNT);
                 assertThat(comparison.confirmsAdjustment(2 * HOUR_MILLIS, MAX_SKEW_MILLIS))
@@ -64,7 +65,7 @@ class ClockComparisonTest {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(17, -HOUR_MILLIS));
         offsets.addAll(rightOffsets);
 
-        assertThat(new ClockComparison(offsets, rightOffsets, 32, OptionalLong.empty(), 0, 0)
+        assertThat(new ClockComparison(offsets, rightOffsets, 32, OptionalLong.empty(), 0, 0, List.of())
                         .findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
                 .isEmpty();
     }
@@ -73,10 +74,10 @@ class ClockComparisonTest {
     void floodfillCountsItselfOnlyForTheTimeOfItsOwnSystemClock() {
         List<Long> offsets = Collections.nCopies(4, HOUR_MILLIS);
 
-        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(0), 4, 0)
+        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(0), 4, 0, List.of())
                         .findAdjustment(0, MAX_SKEW_MILLIS))
                 .isEmpty();
-        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(HOUR_MILLIS), 4, 0)
+        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(HOUR_MILLIS), 4, 0, List.of())
                         .findAdjustment(-HOUR_MILLIS, MAX_SKEW_MILLIS))
                 .hasValue(-HOUR_MILLIS);
     }
@@ -86,7 +87,8 @@ class ClockComparisonTest {
         List<Long> lies = Collections.nCopies(16, -HOUR_MILLIS);
         List<Long> firstReplies = new ArrayList<>(lies);
         firstReplies.addAll(Collections.nCopies(8, 0L));
-        ClockComparison comparison = new ClockComparison(firstReplies, firstReplies, 32, OptionalLong.empty(), 0, 0);
+        ClockComparison comparison =
+                new ClockComparison(firstReplies, firstReplies, 32, OptionalLong.empty(), 0, 0, List.of());
 
         assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).isEmpty();
         assertThat(comparison.findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS)).isEmpty();
@@ -96,13 +98,13 @@ class ClockComparisonTest {
     @Test
     void scatteredPeersWithinTheSkewLeaveTheClockAlone() {
         ClockComparison comparison = new ClockComparison(
-                List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, OptionalLong.empty(), 0, 0);
+                List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, OptionalLong.empty(), 0, 0, List.of());
         assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).hasValue(0);
     }
 
     private static ClockComparison compare(long honestOffsetMillis, int liarCount, long liarOffsetMillis) {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(PEER_COUNT - liarCount, honestOffsetMillis));
         offsets.addAll(Collections.nCopies(liarCount, liarOffsetMillis));
-        return new ClockComparison(offsets, offsets, PEER_COUNT, OptionalLong.empty(), 0, 0);
+        return new ClockComparison(offsets, offsets, PEER_COUNT, OptionalLong.empty(), 0, 0, List.of());
     }
 }

@@ -18,9 +18,11 @@ import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
@@ -47,7 +49,13 @@ class HostileMembershipTest {
                 recipients.add(request.getSource());
             }
             request.reply(
-                    new ProbeReply(false, cluster.getWallMillis(), true, Long.MAX_VALUE, 0, 1).encode(),
+                    new ProbeReply(
+                                    false,
+                                    new PeerTime(cluster.getWallMillis(), true, ClockJump.NONE),
+                                    Long.MAX_VALUE,
+                                    0,
+                                    1)
+                            .encode(),
                     probe ? null : gossip.encode());
         };
         cluster.getRouters(0, 3)
@@ -190,8 +198,7 @@ class HostileMembershipTest {
                 request -> request.reply(
                         new ProbeReply(
                                         false,
-                                        cluster.getWallMillis(),
-                                        true,
+                                        new PeerTime(cluster.getWallMillis(), true, ClockJump.NONE),
                                         Long.MAX_VALUE,
                                         member.computeId(crypto),
                                         0)

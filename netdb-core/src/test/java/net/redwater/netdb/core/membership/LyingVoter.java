@@ -9,7 +9,9 @@ import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.RequestType;
 
@@ -41,8 +43,7 @@ final class LyingVoter implements RequestHandler {
                                         Vote.Freshness.FRESH,
                                         false,
                                         false,
-                                        cluster.getWallMillis(),
-                                        true,
+                                        new PeerTime(cluster.getWallMillis(), true, ClockJump.NONE),
                                         roster.getDigest(),
                                         roster.getPageCount(),
                                         0,

@@ -11,8 +11,10 @@ import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.poll.Vote;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.runtime.ClockJump;
 import org.junit.jupiter.api.Test;
 
 /** What a new router costs the seeds, which all new routers share. */
@@ -70,8 +72,7 @@ class MassJoinTest {
                         Vote.Freshness.FRESH,
                         true,
                         false,
-                        cluster.getWallMillis(),
-                        true,
+                        new PeerTime(cluster.getWallMillis(), true, ClockJump.NONE),
                         roster.getDigest(),
                         1,
                         0,

@@ -28,11 +28,13 @@ import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -82,17 +84,18 @@ class MembershipFormatTest {
     @Property(seed = "3", tries = 100)
     void smallMessagesSurviveEncoding(
             @ForAll boolean flag, @ForAll long first, @ForAll long second, @ForAll int millis) {
+        PeerTime time =
+                new PeerTime(millis, !flag, first % 2 == 0 ? ClockJump.NONE : new ClockJump(millis, -millis / 2));
         Vote vote = new Vote(
                 List.of(Vote.Freshness.values()).get(Math.floorMod(second, 3)),
                 flag,
                 second % 2 == 0,
-                millis,
-                !flag,
+                time,
                 new Digest(first, second),
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
                 2,
                 new HotKeyList(Map.of((int) first & ~3, (int) second & 3)));
-        ProbeReply reply = new ProbeReply(flag, millis, !flag, first ^ second, first, second);
+        ProbeReply reply = new ProbeReply(flag, time, first ^ second, first, second);
         Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)));
 
         assertThat(Vote.decode(vote.encode())).isEqualTo(vote);

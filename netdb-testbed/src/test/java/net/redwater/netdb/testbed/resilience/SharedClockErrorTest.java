@@ -151,10 +151,7 @@ class SharedClockErrorTest {
         }
         network.advanceTime(MINUTE_MILLIS);
 
-        assertThat(floodfill.lookup(service.address()))
-                .isInstanceOfSatisfying(
-                        OperationResult.Unavailable.class,
-                        unavailable -> assertThat(unavailable.message()).contains("set back"));
+        assertUnavailable(floodfill.lookup(service.address()), "set back");
     }
 
     @Test
@@ -183,6 +180,92 @@ class SharedClockErrorTest {
         assertFound(reader, service, update);
         network.advanceTime(13 * MINUTE_MILLIS);
         assertSaved(network.getRouter(20), service, network.createRecord());
+    }
+
+    /** The publisher has seen no step. Floodfills that have restarted know of it only from their disks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publisherThatStartsOnASteppedTimeDoesNotSaveInALaterEpoch(boolean floodfillsRestart) {
+        SimulatedRouter publisher = network.getRouter(20);
+        stepClocks(network.getRouters(), 48 * HOUR_MILLIS);
+        publisher.eraseDisk();
+        network.advanceTime(5000);
+        if (floodfillsRestart) {
+            floodfills.forEach(SimulatedRouter::start);
+        }
+        publisher.start();
+        network.advanceTime(MINUTE_MILLIS);
+        assertUnavailable(publisher.publish(service, network.createRecord()), "has advanced by");
+    }
+
+    @Test
+    void routerThatStartsOnASteppedTimeWorksOnceThatIsCorrected() {
+        stepClocks(network.getRouters(), 48 * HOUR_MILLIS);
+        network.advanceTime(5000);
+        reader.start();
+        network.advanceTime(20_000);
+        stepClocks(network.getRouters(), -48 * HOUR_MILLIS);
+        network.advanceTime(10_000);
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void secondForwardStepDoesNotReturnASupersededRecordOfTheFirst() {
+        stepClocks(network.getRouters(), 48 * HOUR_MILLIS);
+        network.advanceTime(30_000);
+        assertThat(network.getRouter(20)
+                        .publish(service, network.createRecord())
+                        .getServedRecord())
+                .isNotNull();
+        stepClocks(network.getRouters(), -48 * HOUR_MILLIS);
+        network.advanceTime(10_000);
+        assertSaved(network.getRouter(20), service, network.createRecord());
+        stepClocks(network.getRouters(), 48 * HOUR_MILLIS);
+        network.advanceTime(30_000);
+        assertUnavailable(reader.lookup(service.address()), "skipped time");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, FLOODFILL_COUNT})
+    void rightClockIsVerifiedByTheFormerTimeOfSteppedFloodfills(int steppedCount) {
+        stepClocks(floodfills.subList(0, steppedCount), HOUR_MILLIS);
+        network.advanceTime(5000);
+        reader.start();
+        network.advanceTime(5000);
+        assertThat(reader.getNode().getClock().isVerified()).isTrue();
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis());
+    }
+
+    @Test
+    void longSuspendOfOneMachineDelaysNoSaveAmongFloodfillsWithAShorterUptime() {
+        SimulatedRouter publisher = network.getRouter(20);
+        publisher.setSystemSuspended(true);
+        // To the publisher, a later start of all others on an advanced time is a suspend of that length.
+        for (SimulatedRouter router : network.getRouters()) {
+            if (router.isActive()) {
+                router.setClockOffsetMillis(48 * HOUR_MILLIS);
+                router.start();
+            }
+        }
+        network.advanceTime(network.getDefinition().parameters().getMaxRetentionMillis() + MINUTE_MILLIS);
+        publisher.stepClock(48 * HOUR_MILLIS);
+        publisher.setSystemSuspended(false);
+        network.advanceTime(30_000);
+        assertSaved(publisher, service, network.createRecord());
+    }
+
+    /** The third call for a key waits for the first two, with a timer of its own. */
+    @Test
+    void callsThatWaitWhileASuspendIsConfirmedKeepTheirTimeout() {
+        reader.setSystemSuspended(true);
+        network.advanceTime(MINUTE_MILLIS);
+        reader.setSystemSuspended(false);
+        List<OperationResult> results = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            reader.getClient().lookup(service.address(), results::add);
+        }
+        network.runUntil(() -> results.size() == 3, 10_000);
+        assertThat(results).hasOnlyElementsOfType(OperationResult.Found.class);
     }
 
     @Test
@@ -269,6 +352,13 @@ class SharedClockErrorTest {
         network.advanceTime(4 * MINUTE_MILLIS);
 
         assertThat(floodfills).noneMatch(this::holdsRecord);
+    }
+
+    private static void assertUnavailable(OperationResult result, String expectedMessagePart) {
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        OperationResult.Unavailable.class,
+                        unavailable -> assertThat(unavailable.message()).contains(expectedMessagePart));
     }
 
     private void assertNoWrongAnswerFor(long durationMillis) {

@@ -219,8 +219,8 @@ public final class RosterMaintainer {
             updateContact(reply != null);
             if (reply != null) {
                 heartbeatReplyMillis = context.getMonotonicMillis();
-                long offsetMillis = sendWallMillis - reply.wallMillis();
-                if (reply.clockVerified() || context.isOffsetTolerable(offsetMillis)) {
+                long offsetMillis = sendWallMillis - reply.time().wallMillis();
+                if (reply.time().clockVerified() || context.isOffsetTolerable(offsetMillis)) {
                     context.clockOffsets().addHeartbeatSample(offsetMillis);
                 }
                 gossip.pullIfDifferent(peer, reply.gossipChecksum());

@@ -179,7 +179,7 @@ public final class RosterPoll {
         }
         clockListener.accept(clockStart.compareTimes(
                 sample,
-                votes.stream().map(ReceivedVote::vote).toList(),
+                votes.stream().map(received -> received.vote().time()).toList(),
                 sample.wereAllAwaited(
                         getReplyCount(sample),
                         response.replies().size() + response.refusals().size())));

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,13 @@ public final class RosterServer {
     private final MembershipContext context;
     private final LocalRoster local;
     private final HotKeyRegistry hotKeys;
+    private final SystemClockHistory clockHistory;
     private final LeakyBucket recentPolls;
     private long recordLossReportEndMillis = Long.MIN_VALUE;
 
-    public RosterServer(MembershipContext context, LocalRoster local, HotKeyRegistry hotKeys) {
+    public RosterServer(
+            MembershipContext context, LocalRoster local, HotKeyRegistry hotKeys, SystemClockHistory clockHistory) {
+        this.clockHistory = clockHistory;
         this.hotKeys = hotKeys;
         this.context = context;
         this.local = local;
@@ -69,8 +73,7 @@ public final class RosterServer {
                 getFreshness(),
                 recordPolls(1),
                 context.getMonotonicMillis() < recordLossReportEndMillis,
-                context.clock().getSystemTimeMillis(),
-                context.clock().isSystemClockVerified(),
+                clockHistory.getTime(),
                 roster.getDigest(),
                 roster.getPageCount(),
                 baseIndex,

@@ -4,7 +4,6 @@ import java.util.List;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Digest;
-import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
@@ -26,13 +25,11 @@ public record Vote(
         Freshness freshness,
         boolean overloaded,
         boolean recordsLost,
-        long wallMillis,
-        boolean clockVerified,
+        PeerTime time,
         Digest rosterDigest,
         int pageCount,
         int baseIndex,
-        HotKeyList hotKeys)
-        implements PeerTime {
+        HotKeyList hotKeys) {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
         STALE,
@@ -53,8 +50,7 @@ public record Vote(
                 freshness,
                 (flags & OVERLOADED_FLAG) != 0,
                 (flags & RECORDS_LOST_FLAG) != 0,
-                Member.readTime(reader),
-                reader.readBoolean(),
+                PeerTime.read(reader),
                 Digest.read(reader),
                 reader.readU16(),
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
@@ -76,11 +72,9 @@ public record Vote(
 
     public byte[] encode() {
         ByteWriter writer = rosterDigest
-                .write(new ByteWriter()
+                .write(time.write(new ByteWriter()
                         .writeU8(FRESHNESS_VALUES.indexOf(freshness))
-                        .writeU8((overloaded ? OVERLOADED_FLAG : 0) | (recordsLost ? RECORDS_LOST_FLAG : 0))
-                        .writeLong(wallMillis)
-                        .writeBoolean(clockVerified))
+                        .writeU8((overloaded ? OVERLOADED_FLAG : 0) | (recordsLost ? RECORDS_LOST_FLAG : 0))))
                 .writeU16(pageCount)
                 .writeU8(baseIndex);
         return hotKeys.write(writer).toByteArray();

@@ -12,7 +12,10 @@ import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
+import net.redwater.netdb.core.membership.state.PeerTime;
+import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.runtime.Backoff;
+import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.runtime.NetworkClock;
 
 /**
@@ -36,6 +39,7 @@ public final class ClockVerifier {
     private final NetworkClock clock;
     private final LocalRoster local;
     private final Prober prober;
+    private final SystemClockHistory history;
     private final Runnable changeListener;
     private final Backoff backoff;
 
@@ -43,14 +47,21 @@ public final class ClockVerifier {
     private boolean everVerified;
 
     /** {@code changeListener} runs when the clock has lost or regained its verification, or has been adjusted. */
-    public ClockVerifier(MembershipContext context, LocalRoster local, Prober prober, Runnable changeListener) {
+    public ClockVerifier(
+            MembershipContext context,
+            LocalRoster local,
+            Prober prober,
+            SystemClockHistory history,
+            Runnable changeListener) {
         this.context = context;
         this.local = local;
         this.prober = prober;
+        this.history = history;
         this.changeListener = changeListener;
         clock = context.clock();
         backoff = new Backoff(context.environment().random(), INITIAL_RETRY_MILLIS, MAX_RETRY_MILLIS);
         clock.setStepListener(() -> {
+            history.save();
             changeListener.run();
             startProbing();
         });
@@ -70,8 +81,7 @@ public final class ClockVerifier {
             return;
         }
         if (comparison.confirmsAdjustment(0, getMaxSkewMillis()) && isSampleSufficient(comparison)) {
-            clock.adjustTime(0, 0);
-            clock.acceptAdjustments();
+            verifyTime(comparison, 0, List.of());
             everVerified = true;
         } else if (comparison.offsetsMillis().size() >= 2 || local.isRestartedMember()) {
             // With fewer votes the poll fails and is repeated, which costs the floodfills less than a probe.
@@ -106,24 +116,31 @@ public final class ClockVerifier {
         int peerCount = sample.peers().size();
         int awaitedCount = awaitsAll ? peerCount : peerCount - peerCount / 4;
         ClockComparison.Start start = new ClockComparison.Start(clock, context.admission());
-        prober.probePeers(
-                sample.peers(),
-                awaitedCount,
-                result -> handleProbeComparison(
-                        start.compareTimes(
-                                sample,
-                                result.replies().values(),
-                                sample.wereAllAwaited(
-                                        awaitedCount,
-                                        result.replies().size()
-                                                + result.busyPositions().size())),
-                        result.replies().values()));
+        prober.probePeers(sample.peers(), awaitedCount, result -> {
+            Collection<ProbeReply> replies = result.replies().values();
+            boolean allAwaited = sample.wereAllAwaited(
+                    awaitedCount, replies.size() + result.busyPositions().size());
+            List<PeerTime> times = replies.stream().map(ProbeReply::time).toList();
+            List<PeerTime> formerTimes =
+                    times.stream().map(PeerTime::toFormerTime).toList();
+            handleProbeComparison(
+                    start.compareTimes(sample, times, allAwaited),
+                    start.compareTimes(sample, formerTimes, allAwaited),
+                    replies);
+        });
     }
 
-    private void handleProbeComparison(ClockComparison comparison, Collection<ProbeReply> replies) {
+    private void handleProbeComparison(
+            ClockComparison comparison, ClockComparison formerComparison, Collection<ProbeReply> replies) {
         long systemAdjustmentMillis = -clock.getCorrectionMillis();
         OptionalLong adjustment = comparison.findAdjustment(systemAdjustmentMillis, getMaxSkewMillis());
-        if (adjustment.isPresent() && isAdjustmentPlausible(adjustment.getAsLong(), replies)) {
+        if (!clock.isVerified()
+                && !comparison.confirmsAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
+                && !comparison.confirmsAdjustment(0, getMaxSkewMillis())
+                && formerComparison.confirmsAdjustment(systemAdjustmentMillis, getMaxSkewMillis())) {
+            // A router that had verified this time before the peers' steps would have kept it too.
+            adjustClock(formerComparison, systemAdjustmentMillis, replies);
+        } else if (adjustment.isPresent() && isAdjustmentPlausible(adjustment.getAsLong(), replies)) {
             adjustClock(comparison, adjustment.getAsLong(), replies);
         } else if (!comparison.isComplete()) {
             probeClocks(true);
@@ -177,19 +194,43 @@ public final class ClockVerifier {
         });
     }
 
-    private void adjustClock(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
+    private void verifyTime(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
+        ClockJump systemJump = history.getJump();
+        ClockJump sharedJump = comparison.findSharedJump(adjustmentMillis, getMaxSkewMillis());
+        long retentionMillis = context.getParameters().getMaxRetentionMillis();
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
-        boolean hadRecentAdjustment =
-                clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis()) != 0;
+        boolean hadRecentAdjustment = clock.getRecentAdjustmentMillis(retentionMillis) != 0;
         if (everVerified && !hadRecentAdjustment) {
             clock.acceptAdjustments();
         }
         clock.adjustTime(adjustmentMillis, everVerified ? peerGainMillis : 0);
+        clock.setSharedJump(sharedJump);
         // After a suspend of this machine alone, no record has a time that the network has left.
         if (!everVerified
-                || (adjustmentMillis > 0 && !hadRecentAdjustment && areMostContinuous(replies, adjustmentMillis))) {
+                || (adjustmentMillis > 0
+                        && !hadRecentAdjustment
+                        && areMostContinuous(replies, Math.min(adjustmentMillis, retentionMillis)))) {
             clock.acceptAdjustments();
+            if (!sharedJump.equals(ClockJump.NONE)) {
+                clock.restoreAdjustment(sharedJump);
+            } else if (!everVerified
+                    && clock.isSystemClockVerified()
+                    && Math.abs(systemJump.offsetMillis()) > getMaxSkewMillis()) {
+                clock.restoreAdjustment(systemJump);
+            }
         }
+        if (!clock.isSystemClockVerified()) {
+            history.setJump(systemJump);
+        } else if (Math.abs(clock.getRecentAdjustmentMillis(retentionMillis)) > getMaxSkewMillis()
+                || !sharedJump.equals(ClockJump.NONE)) {
+            history.setJump(clock.getAdjustmentJump());
+        } else if (!systemJump.equals(ClockJump.NONE)) {
+            history.setJump(ClockJump.NONE);
+        }
+    }
+
+    private void adjustClock(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
+        verifyTime(comparison, adjustmentMillis, replies);
         context.clockOffsets().clearSamples();
         recordSamples(comparison, adjustmentMillis);
         local.handleClockAdjustment(!everVerified);

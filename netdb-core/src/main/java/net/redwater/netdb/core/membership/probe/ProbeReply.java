@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.membership.probe;
 
-import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -13,32 +12,17 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param memberId the ID of the entry that the router claims, or 0
  * @param gossipChecksum a checksum of the router's {@link Gossip}, or 0 if that is empty
  */
-public record ProbeReply(
-        boolean optedOut,
-        long wallMillis,
-        boolean clockVerified,
-        long continuousMillis,
-        long memberId,
-        long gossipChecksum)
-        implements PeerTime {
+public record ProbeReply(boolean optedOut, PeerTime time, long continuousMillis, long memberId, long gossipChecksum) {
     public static ProbeReply decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         ProbeReply reply = new ProbeReply(
-                reader.readBoolean(),
-                Member.readTime(reader),
-                reader.readBoolean(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong());
+                reader.readBoolean(), PeerTime.read(reader), reader.readLong(), reader.readLong(), reader.readLong());
         reader.requireEnd();
         return reply;
     }
 
     public byte[] encode() {
-        return new ByteWriter()
-                .writeBoolean(optedOut)
-                .writeLong(wallMillis)
-                .writeBoolean(clockVerified)
+        return time.write(new ByteWriter().writeBoolean(optedOut))
                 .writeLong(continuousMillis)
                 .writeLong(memberId)
                 .writeLong(gossipChecksum)

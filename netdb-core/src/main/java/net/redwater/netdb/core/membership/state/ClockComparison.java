@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.membership.state;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.ClockJump;
 
 /**
  * The system clocks of distinct peers, compared with the local wall time by one request. Every threshold is a share of the peers
@@ -16,6 +17,7 @@ import net.redwater.netdb.core.runtime.Clock;
  * @param ownOffsetMillis the offset of the local system clock, if this router and the peers are all floodfills
  * @param silentCount the peers that gave no time until the timeout. One that was not awaited counts as disagreeing.
  * @param roundTripMillis the duration of the request, by which an offset may be too low
+ * @param jumps the jump of each clock of {@code offsetsMillis}
  */
 public record ClockComparison(
         List<Long> offsetsMillis,
@@ -23,7 +25,8 @@ public record ClockComparison(
         int peerCount,
         OptionalLong ownOffsetMillis,
         int silentCount,
-        long roundTripMillis) {
+        long roundTripMillis,
+        List<ClockJump> jumps) {
     public ClockComparison {
         assert verifiedOffsetsMillis.size() <= offsetsMillis.size() && offsetsMillis.size() + silentCount <= peerCount;
     }
@@ -43,13 +46,12 @@ public record ClockComparison(
         }
 
         /** {@code allAwaited} is false if the request ended before its timeout, with replies outstanding. */
-        public ClockComparison compareTimes(
-                PeerSample sample, Collection<? extends PeerTime> replies, boolean allAwaited) {
+        public ClockComparison compareTimes(PeerSample sample, List<PeerTime> replies, boolean allAwaited) {
             long roundTripMillis = clock.getWallTimeMillis() - startMillis;
             // After a step, a suspend or a pause it is unknown when the peers read their clocks.
             boolean comparable = clock.getRevision() == revision
                     && roundTripMillis <= 2 * (Request.MAX_TIMEOUT_MILLIS + admission.getTimeoutExtensionMillis());
-            List<PeerTime> times = comparable ? List.copyOf(replies) : List.of();
+            List<PeerTime> times = comparable ? replies : List.of();
             int peerCount = sample.peers().size();
             return new ClockComparison(
                     times.stream().map(this::getOffsetMillis).toList(),
@@ -62,7 +64,8 @@ public record ClockComparison(
                             ? OptionalLong.of(clock.getWallTimeMillis() - clock.getSystemTimeMillis())
                             : OptionalLong.empty(),
                     allAwaited ? peerCount - times.size() : 0,
-                    roundTripMillis);
+                    roundTripMillis,
+                    times.stream().map(PeerTime::jump).toList());
         }
 
         private long getOffsetMillis(PeerTime time) {
@@ -114,6 +117,22 @@ public record ClockComparison(
         return isDecisive(-getMedianMillis(), maxSkewMillis)
                 ? OptionalLong.of(-getMedianMillis())
                 : OptionalLong.empty();
+    }
+
+    /** Returns the median jump by which peers came to the wall time plus {@code adjustmentMillis}, if half of the replies have one. */
+    public ClockJump findSharedJump(long adjustmentMillis, long maxSkewMillis) {
+        List<ClockJump> sharedJumps = IntStream.range(0, jumps.size())
+                .filter(index ->
+                        Math.abs(offsetsMillis.get(index) + adjustmentMillis) <= maxSkewMillis + roundTripMillis)
+                .mapToObj(jumps::get)
+                .filter(jump -> !jump.equals(ClockJump.NONE))
+                .toList();
+        if (sharedJumps.isEmpty() || 2 * sharedJumps.size() < jumps.size()) {
+            return ClockJump.NONE;
+        }
+        return new ClockJump(
+                getMedian(sharedJumps.stream().map(ClockJump::timeMillis).toList()),
+                getMedian(sharedJumps.stream().map(ClockJump::offsetMillis).toList()));
     }
 
     /** Returns whether every peer has replied or timed out. */

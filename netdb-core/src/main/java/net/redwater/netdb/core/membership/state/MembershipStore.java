@@ -13,7 +13,8 @@ public final class MembershipStore {
         ROSTER('r'),
         OWN_ENTRY('o'),
         CANDIDATE('c'),
-        FORMER_MEMBER('f');
+        FORMER_MEMBER('f'),
+        CLOCK('t');
 
         private final int code;
 

@@ -1,10 +1,40 @@
 package net.redwater.netdb.core.membership.state;
 
-/** What a reply states about its sender's clock. */
-public interface PeerTime {
-    /** Returns the sender's system time, uncorrected, so that no correction feeds another. */
-    long wallMillis();
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.runtime.ClockJump;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
 
-    /** Returns whether the sender's own peers have confirmed that system clock since its latest step. */
-    boolean clockVerified();
+/**
+ * What a router states about its system clock.
+ *
+ * @param wallMillis the system time, uncorrected, so that no correction feeds another
+ * @param clockVerified whether the router's own peers have confirmed that clock since its latest step
+ * @param jump the steps of that clock within the longest retention, less those that were a suspend of its machine alone
+ */
+public record PeerTime(long wallMillis, boolean clockVerified, ClockJump jump) {
+    private static final int VERIFIED_FLAG = 1;
+    private static final int JUMP_FLAG = 2;
+
+    public static PeerTime read(ByteReader reader) {
+        long wallMillis = Member.readTime(reader);
+        int flags = reader.readBoundedU8("clock flags", VERIFIED_FLAG | JUMP_FLAG);
+        return new PeerTime(
+                wallMillis,
+                (flags & VERIFIED_FLAG) != 0,
+                (flags & JUMP_FLAG) == 0
+                        ? ClockJump.NONE
+                        : new ClockJump(Member.readTime(reader), Member.readTime(reader)));
+    }
+
+    /** Returns the time that the clock would show without its jump. No one vouches for that. */
+    public PeerTime toFormerTime() {
+        return new PeerTime(wallMillis - jump.offsetMillis(), false, ClockJump.NONE);
+    }
+
+    public ByteWriter write(ByteWriter writer) {
+        boolean hasJump = !jump.equals(ClockJump.NONE);
+        writer.writeLong(wallMillis).writeU8((clockVerified ? VERIFIED_FLAG : 0) | (hasJump ? JUMP_FLAG : 0));
+        return hasJump ? writer.writeLong(jump.timeMillis()).writeLong(jump.offsetMillis()) : writer;
+    }
 }
