@@ -26,3 +26,15 @@ Each change has a directed test. Those of the first four rows and of 103523 were
 | Republish when most voters report a loss | Not built. If 20% of the floodfills lie, they are most of 6% of the polls, which is about 9 times the stores of router records (calculated). |
 | Republish when all voters do | Violations fell from 141 to 0 in 103786, and from 7 to 1 in 102698. One floodfill that kept its records is a source for the others. |
 | That, and members of a small table sample without a backoff for 30 s (chosen) | 0 in 102698. Before, a retry came every 4 s and first asked one floodfill, which could be the absent one. |
+
+## Result
+
+The 625 retired-key seeds from 80,000 to 99,999 had 16 failures before and none after; the changes were made on some of them. That run went
+on by mistake to about seed 155,000, because `--count` counts only the scenarios of `--pattern`. So this pattern's seeds below 160,000 are no longer
+unseen. Three of those 1,700 failed, and are **open**:
+
+| Seed | Failure |
+|---|---|
+| 114218 | Promise 3. Erased floodfills got no table while many founders were paused. They reconcile among the founders then, and the running holder was none. |
+| 153066 | Promise 3; not traced. |
+| 120618 | One lookup; not traced. |

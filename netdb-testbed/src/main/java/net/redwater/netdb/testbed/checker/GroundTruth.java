@@ -195,8 +195,12 @@ final class GroundTruth {
     boolean isNetworkRestart(long restartMicros, long windowMicros) {
         List<RouterTimeline> table = getListedFloodfills(restartMicros);
         long restartedCount = table.stream()
-                .filter(floodfill -> floodfill.hasFault(fault ->
-                        fault.kind().isCrash() && Math.abs(fault.untilMicros() - restartMicros) <= windowMicros))
+                .filter(floodfill -> floodfill.hasFault(fault -> fault.kind().isCrash()
+                        && Math.abs(fault.untilMicros() - restartMicros) <= windowMicros
+                        // A router stays down until the last of its overlapping crashes ends.
+                        && !floodfill.hasFault(other -> other.kind().isCrash()
+                                && other.fromMicros() < fault.untilMicros()
+                                && other.untilMicros() > fault.untilMicros())))
                 .count();
         return 3 * restartedCount > 2L * table.size();
     }

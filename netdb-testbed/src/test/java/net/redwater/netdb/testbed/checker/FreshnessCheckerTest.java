@@ -148,6 +148,24 @@ class FreshnessCheckerTest {
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
     }
 
+    @Test
+    void coversARestartOfTheNetworkWithAThirdOfTheSeniorsMissing() {
+        run.setSeniors(0, 1, 2, 3, 4, 17, 18, 19);
+        run.addFault(CRASHED, 15, 20, IntStream.range(0, 17).toArray());
+        run.addFault(CRASHED, 16, 60, 17, 18, 19);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
+    }
+
+    @Test
+    void floodfillThatAnotherCrashKeepsDownIsNoPartOfARestartOfTheNetwork() {
+        run.setSeniors(0, 1, 2, 3, 4, 12, 13, 14);
+        run.addFault(CRASHED, 15, 20, IntStream.range(0, 17).toArray());
+        run.addFault(CRASHED, 16, 60, 12, 13, 14);
+        run.addLookup(30, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.FAILED_LOOKUP);
+    }
+
     /** The replicas are the routers 0 to 7, 16 and 17. */
     private void addRestartOfTheClosest(int... restartedSeniorIndexes) {
         run.setSeniors(0, 1, 2, 3, 4, 5, 16, 17);
