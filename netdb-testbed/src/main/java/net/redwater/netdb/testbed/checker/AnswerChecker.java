@@ -139,6 +139,7 @@ final class AnswerChecker {
         List<RouterTimeline> table = truth.getListedFloodfills(rollback.fromMicros());
         long observerCount = table.stream()
                 .filter(floodfill -> !floodfill.hasFault(fault -> !fault.kind().isClockSideEffect()
+                        && fault.kind() != FaultInterval.Kind.IMPAIRED
                         && fault.overlaps(
                                 rollback.fromMicros(), rollback.untilMicros() + FaultInterval.RECOVERY_MICROS)))
                 .count();

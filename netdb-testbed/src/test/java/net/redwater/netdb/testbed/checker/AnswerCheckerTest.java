@@ -108,6 +108,20 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void isNotExcusedByARollbackThatImpairedFloodfillsCouldRemember() {
+        run.addAcknowledgment(10, 7, newVersion);
+        run.addFault(ROLLBACK, 15, 16, 0, 1, 2);
+        run.addFault(
+                FaultInterval.Kind.IMPAIRED,
+                0,
+                SyntheticRun.NEVER,
+                IntStream.range(3, 17).toArray());
+        run.addLookup(25, createFound(oldVersion, false));
+
+        assertThat(countWrongAnswers()).isOne();
+    }
+
+    @Test
     void isNotExcusedByARollbackThatLeavesAThirdOfAGroupWithTheRecord() {
         IntStream.range(5, 8).forEach(index -> run.addAcknowledgment(10, index, newVersion));
         run.addFault(ROLLBACK, 15, 16, 0, 1, 2, 3, 4);

@@ -133,6 +133,15 @@ class FreshnessCheckerTest {
     }
 
     @Test
+    void coversARestartWithNoneReadyFromTenSecondsAfterTheMissingReplicaReturns() {
+        addRestartOfTheClosest(17);
+        run.addFault(FaultInterval.Kind.PAUSED, 15, 60, 16);
+        run.addLookup(59, UNAVAILABLE);
+        run.addLookup(71, UNAVAILABLE);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_LOOKUP);
+    }
+
+    @Test
     void coversARestartWithOneReplicaMissingAndOneReady() {
         addRestartOfTheClosest();
         run.addFault(FaultInterval.Kind.PAUSED, 15, 60, 16);
