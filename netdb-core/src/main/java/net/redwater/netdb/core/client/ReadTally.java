@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -36,7 +35,7 @@ final class ReadTally {
     private final ReplicaReplies replies = new ReplicaReplies();
     private @Nullable SignedRecord newestRecord;
 
-    /** Master keys' versions in the delegations' range whose retention has ended. Another router may have continued below them. */
+    /** Versions in the delegations' range whose retention has ended. The master key may have continued below them. */
     private final Set<VersionStamp> obsoleteStamps = new HashSet<>();
 
     private @Nullable SignedRecord obsoleteRecord;
@@ -59,7 +58,15 @@ final class ReadTally {
     /** Returns the newest authentic record received, which may have expired. */
     @Nullable
     SignedRecord getNewestRecord() {
-        return newestRecord == null ? obsoleteRecord : newestRecord;
+        if (newestRecord == null || obsoleteRecord == null) {
+            return newestRecord == null ? obsoleteRecord : newestRecord;
+        }
+        return newestRecord.getStamp().isNewerThan(obsoleteRecord.getStamp())
+                        || context.network()
+                                .parameters()
+                                .isResumedAfter(newestRecord.getHeader(), obsoleteRecord.getHeader(), startWallMillis)
+                ? newestRecord
+                : obsoleteRecord;
     }
 
     VersionStamp getNewestStamp() {
@@ -180,8 +187,9 @@ final class ReadTally {
     }
 
     boolean hasLiveRecord() {
-        return newestRecord != null
-                && VersionMemory.SeenVersion.of(newestRecord)
+        SignedRecord record = getNewestRecord();
+        return record != null
+                && VersionMemory.SeenVersion.of(record)
                         .isLive(context.environment().clock());
     }
 
@@ -199,15 +207,11 @@ final class ReadTally {
             return;
         }
         SignedRecord record = context.validateAttachment(key, attachment);
-        if (record.getHeader().delegation() == null
-                && Delegation.isDelegatedVersion(record.getHeader().version())
-                && !context.network()
-                        .parameters()
-                        .isRetained(
-                                record.getHeader(),
-                                context.environment().clock().getWallTimeMillis())) {
+        if (context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), startWallMillis)) {
             obsoleteStamps.add(record.getStamp());
-            obsoleteRecord = record;
+            if (obsoleteRecord == null || record.getStamp().isNewerThan(obsoleteRecord.getStamp())) {
+                obsoleteRecord = record;
+            }
         } else if (record.getStamp().isNewerThan(getNewestStamp())) {
             newestRecord = record;
         }

@@ -7,6 +7,7 @@ import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -138,16 +139,25 @@ final class VersionMemory {
 
         /**
          * Returns whether the highest version supersedes {@code record}. A master key returns to millisecond versions once the
-         * network has deleted a higher one, so its record counts if it was published after that one's expiry.
+         * network has deleted a higher one, so its record counts if it was published after that one's expiry. The higher one
+         * is superseded from then on, because saving it again would admit the master key's earlier records.
          */
         boolean isSuperseded(SignedRecord record) {
             SeenVersion seen = getHighestVersion();
-            boolean resumed = record.getHeader().delegation() == null
-                    && Delegation.isDelegatedVersion(seen.stamp().version())
-                    && seen.liveUntilMillis() != 0
-                    && record.getHeader().publishTimeMillis()
-                            >= Math.abs(seen.liveUntilMillis()) + parameters.maxClockSkewMillis();
-            return seen.stamp().isNewerThan(record.getStamp()) && !resumed;
+            RecordHeader header = record.getHeader();
+            long seenExpiryMillis = Math.abs(seen.liveUntilMillis());
+            boolean isInDelegatedRange =
+                    Delegation.isDelegatedVersion(seen.stamp().version());
+            if (seen.stamp().isNewerThan(record.getStamp())) {
+                return !(isInDelegatedRange
+                        && seenExpiryMillis != 0
+                        && parameters.isResumedAfter(header, seenExpiryMillis));
+            }
+            return parameters.isObsoleteDelegatedVersion(
+                            header, environment.clock().getWallTimeMillis())
+                    && seenExpiryMillis >= header.expiresAtMillis() + parameters.maxClockSkewMillis()
+                    // A master key's version in the delegations' range retires every version below itself.
+                    && (!isInDelegatedRange || seen.stamp().version() <= delegations.getMinVersion(slotKey));
         }
 
         /** Returns whether the identity has seen a later delegation than that of {@code record}, however long ago. */

@@ -262,8 +262,7 @@ final class Reconciler {
         }
 
         private void fetchListedVersions() {
-            listedVersions.removeIf(version -> !version.stamp().isNewerThan(store.getStamp(version.routingKey()))
-                    || skipIfNoRoom(version.routingKey()));
+            listedVersions.removeIf(version -> !store.mayBeSupersededBy(version) || skipIfNoRoom(version.routingKey()));
             if (listedVersions.isEmpty()) {
                 continuation.run();
                 return;

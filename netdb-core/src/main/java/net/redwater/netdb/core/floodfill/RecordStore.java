@@ -146,7 +146,17 @@ final class RecordStore {
     /** Returns whether {@code stamp} is newer than both the durable version and any that is being written. */
     boolean isMissing(RoutingKey routingKey, VersionStamp stamp) {
         PendingWrite write = pendingWrites.get(routingKey);
-        return stamp.isNewerThan(write == null ? getStamp(routingKey) : write.stamp);
+        return stamp.isNewerThan(write == null ? getStamp(routingKey) : write.record.getStamp());
+    }
+
+    /** Returns whether a peer's record of {@code version} may supersede the durable one, which only its header can decide. */
+    boolean mayBeSupersededBy(StampedKey version) {
+        SignedRecord record = records.get(version.routingKey());
+        return version.stamp().isNewerThan(getStamp(version.routingKey()))
+                || (record != null
+                        && !record.getStamp().equals(version.stamp())
+                        && parameters.isObsoleteDelegatedVersion(
+                                record.getHeader(), environment.clock().getWallTimeMillis()));
     }
 
     /** Returns whether no version of {@code routingKey} is durable or being written. */
@@ -178,13 +188,25 @@ final class RecordStore {
     /** Keeps the record for at most {@code maxRetentionMillis}, but no shorter than the version that it replaces. */
     void putRecord(
             RoutingKey routingKey, SignedRecord record, long maxRetentionMillis, Storage.WriteCallback callback) {
+        PendingWrite earlierWrite = pendingWrites.get(routingKey);
+        if (earlierWrite != null
+                && (isResumedAfter(record, earlierWrite.record) || isResumedAfter(earlierWrite.record, record))) {
+            // Concurrent writes must be in the order of their versions.
+            earlierWrite.callbacks.add(unused -> putRecord(routingKey, record, maxRetentionMillis, callback));
+            return;
+        }
         VersionStamp stamp = record.getStamp();
-        if (!stamp.isNewerThan(getStamp(routingKey))) {
+        SignedRecord durableRecord = records.get(routingKey);
+        if (durableRecord != null
+                && durableRecord.getStamp().isNewerThan(stamp)
+                && isResumedAfter(record, durableRecord)) {
+            removeRecord(routingKey);
+        } else if (!stamp.isNewerThan(getStamp(routingKey))
+                || (durableRecord != null && isResumedAfter(durableRecord, record))) {
             callback.handleCompletion(true);
             return;
         }
-        PendingWrite earlierWrite = pendingWrites.get(routingKey);
-        if (earlierWrite != null && !stamp.isNewerThan(earlierWrite.stamp)) {
+        if (earlierWrite != null && !stamp.isNewerThan(earlierWrite.record.getStamp())) {
             earlierWrite.callbacks.add(callback);
             return;
         }
@@ -192,7 +214,7 @@ final class RecordStore {
             callback.handleCompletion(false);
             return;
         }
-        PendingWrite write = new PendingWrite(stamp, new ArrayList<>(List.of(callback)));
+        PendingWrite write = new PendingWrite(record, new ArrayList<>(List.of(callback)));
         pendingWrites.put(routingKey, write);
         pendingWriteCount++;
         environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), record.getBytes(), durable -> {
@@ -209,6 +231,11 @@ final class RecordStore {
             }
             write.callbacks.forEach(waiter -> waiter.handleCompletion(durable));
         });
+    }
+
+    private boolean isResumedAfter(SignedRecord later, SignedRecord earlier) {
+        return parameters.isResumedAfter(
+                later.getHeader(), earlier.getHeader(), environment.clock().getWallTimeMillis());
     }
 
     /** Deletes the records whose every older version has expired on every clock (R2). */
@@ -283,5 +310,5 @@ final class RecordStore {
                 && records.size() == entriesByPublishTime.size();
     }
 
-    private record PendingWrite(VersionStamp stamp, List<Storage.WriteCallback> callbacks) {}
+    private record PendingWrite(SignedRecord record, List<Storage.WriteCallback> callbacks) {}
 }

@@ -58,6 +58,24 @@ public record NetworkParameters(
         return wallTimeMillis < header.publishTimeMillis() + getRetentionMillis(header.type());
     }
 
+    /** Returns whether {@code header} has a version in the delegations' range that the network may have deleted. */
+    public boolean isObsoleteDelegatedVersion(RecordHeader header, long wallTimeMillis) {
+        return Delegation.isDelegatedVersion(header.version()) && !isRetained(header, wallTimeMillis);
+    }
+
+    /**
+     * Returns whether {@code later} supersedes {@code earlier} even with a lower version (R2). A master key returns to millisecond
+     * versions once the network has deleted a higher one, which a replica that was away may still hold.
+     */
+    public boolean isResumedAfter(RecordHeader later, RecordHeader earlier, long wallTimeMillis) {
+        return isObsoleteDelegatedVersion(earlier, wallTimeMillis) && isResumedAfter(later, earlier.expiresAtMillis());
+    }
+
+    /** Returns whether the master key published {@code header} after {@code expiryMillis} had passed on every clock. */
+    public boolean isResumedAfter(RecordHeader header, long expiryMillis) {
+        return header.delegation() == null && header.publishTimeMillis() >= expiryMillis + maxClockSkewMillis;
+    }
+
     private static void requireAtLeast(String name, long millis, long minMillis) {
         if (millis < minMillis) {
             throw new IllegalArgumentException(name + " is " + millis + " ms, expected at least " + minMillis + " ms");

@@ -72,6 +72,27 @@ class VersionMemoryTest {
     }
 
     @Test
+    void delegatedVersionYieldsToTheMasterKeyOnlyAClockSkewAfterItsExpiry() {
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        slot.saveVersion(newerKeysRecord, Storage.WriteCallback.NONE);
+        long resumeMillis = newerKeysRecord.getHeader().expiresAtMillis() + TestRecords.PARAMETERS.maxClockSkewMillis();
+
+        assertThat(slot.isSuperseded(records.signAt(resumeMillis - 1))).isTrue();
+        assertThat(slot.isSuperseded(records.signAt(resumeMillis))).isFalse();
+    }
+
+    /** As the highest version, the obsolete record would yield to every earlier record of the master key that is still live. */
+    @Test
+    void obsoleteDelegatedVersionDoesNotReplaceTheMasterKeysLaterVersion() {
+        host.setClockOffsetMillis(
+                NOW_MILLIS + DAY_MILLIS - host.getEnvironment().clock().getWallTimeMillis());
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        slot.saveVersion(records.signAt(NOW_MILLIS + DAY_MILLIS), Storage.WriteCallback.NONE);
+
+        assertThat(slot.isSuperseded(newerKeysRecord)).isTrue();
+    }
+
+    @Test
     void fullTableEvictsTheLeastRecentlyUsedDelegation() {
         DelegationMemory memory = new DelegationMemory(host.getEnvironment(), 2);
         List<byte[]> slotKeys = Stream.generate(() -> host.getEnvironment().generateRandomBytes(32))

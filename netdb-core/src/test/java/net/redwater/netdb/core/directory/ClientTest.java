@@ -16,6 +16,7 @@ import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.RequestType;
@@ -132,6 +133,24 @@ class ClientTest {
         assertThat(fixture.lookup())
                 .isEqualTo(new OperationResult.Unavailable(
                         "the replicas hold an older version than this client has seen"));
+    }
+
+    @Test
+    void obsoleteDelegatedVersionNeitherHidesNorRollsBackTheMasterKeysRecord() {
+        long earlierMillis = nowMillis - TestRecords.DAY_MILLIS;
+        SignedRecord obsolete = fixture.records.signDelegated(
+                fixture.records.delegate(earlierMillis, TestRecords.DAY_MILLIS), 7, earlierMillis);
+        OperationResult.Saved older = (OperationResult.Saved) fixture.publish(1);
+        fixture.publish(2);
+        closest.subList(0, 2).forEach(router -> router.serveRecord(obsolete));
+        fixture.assertFound(2, true);
+
+        for (SignedRecord record : List.of(obsolete, older.record())) {
+            serveEverywhere(record);
+            assertThat(fixture.lookup())
+                    .isEqualTo(new OperationResult.Unavailable(
+                            "the replicas hold an older version than this client has seen"));
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -27,6 +28,8 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A service's owner keeps the master key offline, and replaces a stolen delegated key. */
 class DelegationTest {
@@ -204,6 +207,39 @@ class DelegationTest {
         for (int count = 0; count < 20; count++) {
             assertFound(network.getRouter(19 + count % 4), master, record);
         }
+    }
+
+    /** A restart begins a new retention, so the replicas that return hold a higher version than the live record's. */
+    @ParameterizedTest(name = "withdrawal: {0}, returning replicas: {1}")
+    @CsvSource({"true, 2", "false, 2", "true, 3", "false, 3"})
+    void obsoleteVersionOfReturningReplicasNeitherHidesNorReplacesTheMasterKeysRecord(
+            boolean isWithdrawal, int returningCount) {
+        assertThat(
+                        isWithdrawal
+                                ? network.awaitResult(host.getPublisher(master)::withdraw)
+                                : host.publish(delegate(DAY_MILLIS), network.createRecord()))
+                .isInstanceOf(OperationResult.Saved.class);
+        List<SimulatedRouter> replicas = network.getClosestReplicas(master.address());
+        List<SimulatedRouter> returning = replicas.subList(0, returningCount);
+        returning.forEach(SimulatedRouter::crash);
+        network.advanceTime(1_100_000);
+        SignedRecord saved = assertSaved(network.getRouter(23), master, record);
+        assertThat(Delegation.isDelegatedVersion(saved.getHeader().version())).isFalse();
+
+        returning.forEach(SimulatedRouter::start);
+        network.advanceTime(180_000);
+        assertFound(reader, master, record);
+        for (SimulatedRouter replica : replicas) {
+            replica.start();
+            network.advanceTime(10_000);
+            assertFound(reader, master, record);
+        }
+
+        assertThat(replicas)
+                .allSatisfy(replica -> assertThat(
+                                replica.getNode().getStoredRecords().values())
+                        .extracting(SignedRecord::getStamp)
+                        .contains(saved.getStamp()));
     }
 
     private ServiceIdentity delegate(long validityMillis) {
