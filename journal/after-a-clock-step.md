@@ -40,7 +40,7 @@ Each rule excuses failed calls. `ClockRulesTest` has both sides of each boundary
 | A router that started on a majority's wrong time, or a floodfill that started after its forward step, may refuse keys whose epoch differs by it, for one retention. | It cannot tell the correction from a step, which must be refused (R3). | 2188, 5260, 15276 |
 | A call may fail while half of the floodfills and half of the relays have wrong clocks. | Those relays take builds for replays, and an origin cannot tell which they are. | 3884 |
 | A reader or replica that starts among wrong clocks may fail until a quorum of right ones exists. | That is the rule for verification. | 6767, 9647 |
-| A reader whose accepted version is lost may get `BUSY` too, and may have accepted a version that its wrong clock withheld. | Promise 2 forbids every answer. | 1547, 2571 |
+| A reader whose accepted version is lost may get `UNAVAILABLE`, and may have accepted a version that its wrong clock withheld. | Promise 2 forbids every answer. | 1547, 2571 |
 
 The third rule makes the step a wrong clock for the expiry rules too.
 
@@ -55,4 +55,3 @@ These seeds still fail a few calls each, and were not traced:
 Known weaknesses:
 
 - A replica that restarts while the floodfills' clocks are split can refuse queries for up to one skew. A retry with a later date would avoid that, and would show the origin's samples to a target.
-- A call that has joined a shared lookup ends `BUSY` at its timeout even without overload.

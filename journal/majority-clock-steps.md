@@ -28,6 +28,12 @@ The first three were applied together, and left 8 of 21 seeds of the pattern fai
 
 The chosen rule has a price. After a whole network is suspended past a key's rotation, its publishes are `UNAVAILABLE` for one retention, although lookups find them.
 
+## The stored time
+
+A restarted floodfill compares its first verified time with the latest publish time on its disk. It does not verify the rows that it loads, so one
+corrupt time made it refuse lookups as if the network's time had been set back. Since `3cd1d25` it takes the latest record whose signature is valid,
+which on an intact disk costs one verification. The delegation and the routing key are not checked: this guards against corruption, not against an edited disk.
+
 ## Replicas that are catching up in one group
 
 Seeds 682, 842 and 957 had no clock step. A removal made members of the closest group seniors too, and until they had caught up as seniors, their

@@ -151,3 +151,61 @@ two failed (268 and 752), and neither depends on a narrowing. After the later na
 
 The first 40 surge seeds pass, with 4,776 excused refusals. Half is a first guess: a floor of 90% of the peak would turn a speed target into a
 promise, and the peak is unknown in most runs. In a run on several hosts each host has its own floor.
+
+## The third review
+
+A model that had written none of these changes read them on `7b8dd2c`. It wrote the two corrections below, so those have had no review.
+
+| Change | Verdict |
+|---|---|
+| Kept disks count only beside a ready replica (`d8cb6f8`, `f8d97c3`) | Safer, and its tests are stricter: `RollbackTest` keeps the old case and adds a younger backup. The checker excuses only refusals, and a new test bounds the end of that excuse. The price is an exception inside promise 1's precondition: one missing replica blocks a key whose other replicas have all restarted. The model search has no such rule; only the enumeration and `RollbackTest` cover it. |
+| `FloodfillTest` erases a peer only on the fetch of the floodfill under test | As strict: the assertions are unchanged. |
+| The goodput floor | It only removes excuses, and is tested on both sides. It is weak: it counts all of a host's calls, so a starved key or router passes while the others succeed. |
+| Impaired hosts | Right for failed and late calls. **Narrowed:** an impaired floodfill did not count as one that could remember a rollback, which excused wrong answers. |
+| A poll among cut-off peers is no timeout (`6537bbf`) | Sound: it changes the timeout and the choice of peers, and no quorum or limit. One peer that claims to be cut off suffices, but only if a majority has replied within the timeout. It has no unit test. |
+| The stored time needs a valid signature (`3cd1d25`) | [Sound](majority-clock-steps.md#the-stored-time). It added no test. |
+| R2 after an obsolete withdrawal | **Wrong, and corrected.** |
+
+### R2 was relaxed in one direction only
+
+A master key's later record passed an obsolete version of the delegations' range, but that version still passed the record too.
+
+| Defect | Correction | Test that failed |
+|---|---|---|
+| Two replicas return with the obsolete version, and catch-ups copy it over the live record: a confirmed `NOT_FOUND` after restarts alone. | The store and the reader share one rule, `NetworkParameters.isResumedAfter`, for withdrawals and delegated records. | `DelegationTest.obsoleteVersionOfReturningReplicas…` |
+| A client that is shown the obsolete version saves it as its highest, and then accepts an older record than one that it has returned. | The obsolete version counts as superseded. | `VersionMemoryTest.obsoleteDelegatedVersion…` |
+
+A proxy still keeps a hot key's highest version. By the code, that can fail lookups through it, but gives no wrong answer; it was not tested.
+
+### The known wrong answers, against `153d6e8`
+
+That commit's "No wrong answer" listed none of the three. Of its two excuses, one is unchanged and the rollback's is narrower. This comparison is of code and documents, without runs.
+
+| Case | On `153d6e8` | Why it stays |
+|---|---|---|
+| Young backups, with at most 2 unreachable holders in each group | Wider, and stated: the safety argument assumed that every old disk is detected. | It equals a restart with kept disks and 2 faulty replicas. |
+| The owner's key publishes below a saved version | Wider, and not stated: any late version closed a gap, also a retired key's. | Without that rule, a key whose replicas are gone is unavailable for 13 minutes, or 68 for a router. |
+| Most floodfills and the router share a wrong time; expiry by that time | Wider, and not stated: a minority's clocks deleted records. Only the reader's clock was named as harmless. | A new router cannot tell that time from the true one. |
+
+Scenarios and `CatchUpTest.successorsWithoutASourceServeTheNextPublish` publish without the lookup of R16. A hosted service signs a conditional
+version in that test's situation, which closes no gap. So they show a faster recovery than such a service gets.
+
+### `peak.toml`
+
+The simulator, with seed 1. No lookup of 383,000 failed in either run.
+
+| Commit | p50 | p99 | p99.9 |
+|---|---|---|---|
+| `a3fc785`, release 0.1.0 | 479 ms | 729 ms | 914 ms |
+| `7b8dd2c` | 468 ms | **759 ms** | 959 ms |
+
+`ab071e0`, which has the counting quorums but no congestion window, had a p99 of 731 ms. The cause was not traced.
+
+### On real processes
+
+`tools/promise-check/run.py DIR --jar netdb-cli/target/netdb.jar --schedules NAME` on `7b8dd2c`, two at a time, at load averages of 9 to 37. Each passed its only run.
+
+| Schedule | Seconds |
+|---|---|
+| `clocks-paused`; `clocks-cut-off`; `clocks-disputed`; `clocks-with-reader` | 161; 155; 159; 157 |
+| `rollbacks`; `retired-key`; `stolen-keys`; `private-services` | 159; 244; 253; 166 |
