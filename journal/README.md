@@ -29,6 +29,7 @@ each decision; [docs](../docs) has the current ones.
 - [No clock deletes a record, and no minority sets the time](shared-clock-errors.md)
 - [A majority's clock step](majority-clock-steps.md)
 - [Failures after a clock step](after-a-clock-step.md)
+- [Storing and stating clock steps](stated-clock-steps.md)
 
 ## Service keys
 

@@ -1,0 +1,38 @@
+# Storing and stating clock steps
+
+## Problem
+
+On commit 7b8dd2c8, 3 of the 375 seeds of `MAJORITY_CLOCK_STEP` from 100,000 to 111,999 gave wrong answers, as did 3 of about 650 from 40,000.
+We had called a router that starts on a majority's wrong time indistinguishable from a right one. It is not: its peers, and often its own
+previous process, have seen the step.
+
+| Seeds | Cause |
+|---|---|
+| 101228, 49612, 53548, 56716 | A publisher restarted during a forward step, and got `SAVED` in a later epoch only. Readers with the right time found the older version. |
+| 102348 | A publisher restarted during a step of 1 h, and kept that time as its reference. It then took a step of 2 h for one of 1 h. |
+| 111596 | During a second forward step, a reader found a record of the first. Its successor was in the true epoch only. |
+| 18668 | An unverified router with a right clock adopted the stepped median, and kept it for 8 s after the correction. |
+| 61068, and we infer 54124 and 105292 | Clocks were corrected while most floodfills had another step, so nothing confirmed them. |
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Treat downtime like a suspend of the network | A network that is stopped overnight would save nothing for a retention. |
+| Refuse every key with another epoch after a step is undone | It fails lookups although usually no one has restarted, and does not protect reads during the step. |
+| Store the step only | It misses a router that was down during the step, or has a new disk. |
+| Store it and state it to peers | 16 bytes per poll and probe reply for one retention after a step, and none otherwise. |
+
+All the seeds above pass with it. Its three rules (inheriting the jump, verifying by the former time, refusing a record of the skipped time) were
+measured only together; `SharedClockErrorTest` has a test for each. A step during which most floodfills are stopped still looks like downtime.
+
+A machine's own suspend used to count as a step of the network unless most floodfills had run for as long as it lasted. One retention now suffices.
+
+## Other causes in the same seeds
+
+| Seeds | Cause | Correction |
+|---|---|---|
+| 105149, 106261, 106845, 110421 | A call waited for a shared lookup just after a resume. The suspend was confirmed 50 ms later, and its timer fired. | Waiting calls use the running time. |
+| 107372, 110284, 18188, 47628 | The checker stopped excusing a future-dated version when a newer publish began, even one that ended after the lookup. | It excuses failures until a newer version is saved. No router may accept the future one, and promise 2 or R5 forbids the older. |
