@@ -36,3 +36,13 @@ A machine's own suspend used to count as a step of the network unless most flood
 |---|---|---|
 | 105149, 106261, 106845, 110421 | A call waited for a shared lookup just after a resume. The suspend was confirmed 50 ms later, and its timer fired. | Waiting calls use the running time. |
 | 107372, 110284, 18188, 47628 | The checker stopped excusing a future-dated version when a newer publish began, even one that ended after the lookup. | It excuses failures until a newer version is saved. No router may accept the future one, and promise 2 or R5 forbids the older. |
+| 55980 | A majority's error was corrected just after 10 of 29 floodfills were cut off, so they could not verify their clocks. | None yet. Accepting a former time on the word of a minority would let that minority confirm a wrong one. |
+
+## What remains
+
+With the stated steps, the 625 seeds of the pattern from 40,000 to 59,999 have no wrong answer, and 54028 and 55980 failed calls. We had run those seeds before.
+
+| Seeds | Cause |
+|---|---|
+| 14540 | A lookup has an unconfirmed read and is waiting for further tunnels when its clock steps within the skew. It is repeated with 2 s left. A read could stand if the step is within the skew and leaves the key's epoch unchanged; that is not built. |
+| 106316 | A record is signed during a shared step of +25 s, and 5 s later the clocks step by -50 s. It is then 70 s ahead, and readers refuse it. The checker tolerates each step by itself, and excuses nothing. |
