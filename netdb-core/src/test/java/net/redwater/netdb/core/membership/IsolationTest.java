@@ -38,6 +38,26 @@ class IsolationTest {
     }
 
     @Test
+    void staleMajorityOfOnePollDoesNotConfirmARemovedRoster() {
+        MembershipCluster cluster = MembershipCluster.start(16, 0);
+        cluster.advanceTime(30_000);
+        List<MembershipRouter> removed = cluster.getRouters(11, 16);
+        MembershipRouter reader = removed.get(0);
+        removed.forEach(MembershipRouter::pause);
+        cluster.advanceTime(150_000);
+        assertThat(cluster.getRouter(0).getFloodfills()).hasSize(11);
+
+        // The first poll gets 4 stale votes and 1 fresh vote.
+        cluster.partition(cluster.getRouters(10, 16));
+        removed.forEach(MembershipRouter::resume);
+        cluster.advanceTime(800);
+        cluster.healPartition();
+
+        cluster.waitUntil(reader.getMembership()::isReadable, 5000);
+        assertThat(reader.getMembership().getTable().size()).isEqualTo(11);
+    }
+
+    @Test
     void floodfillThatReturnsBetweenTwoProbesExpiresBeforeASaveCanLeaveIt() {
         MembershipCluster cluster = MembershipCluster.start(12, 0);
 

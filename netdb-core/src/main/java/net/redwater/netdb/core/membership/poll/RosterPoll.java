@@ -73,6 +73,7 @@ public final class RosterPoll {
      * @param large whether {@code delta} changes a large share of the roster
      * @param contested whether {@code delta} has a change that is not unanimous
      * @param conclusive false if a single liar may have kept changes out of {@code delta}
+     * @param freshVoteOpposed whether stale votes were counted against a fresh one for another roster
      * @param ownEntryDisputed whether so many voters lack this router that other routers' polls may remove it
      */
     public record Result(
@@ -80,6 +81,7 @@ public final class RosterPoll {
             boolean large,
             boolean contested,
             boolean conclusive,
+            boolean freshVoteOpposed,
             boolean ownEntryDisputed,
             Availability availability,
             List<HotKeyList> hotKeyVotes,
@@ -93,6 +95,7 @@ public final class RosterPoll {
                             large,
                             false,
                             conclusive,
+                            freshVoteOpposed,
                             ownEntryDisputed,
                             availability,
                             hotKeyVotes,
@@ -118,6 +121,7 @@ public final class RosterPoll {
     private final Map<VoteTally.Ballot, RosterDownload> downloads = new LinkedHashMap<>();
     private Cancellable request = Cancellable.NONE;
     private boolean responded;
+    private boolean freshVoteOpposed;
     private Availability availability = Availability.NONE;
     private List<HotKeyList> hotKeyVotes = List.of();
 
@@ -204,6 +208,13 @@ public final class RosterPoll {
         // Peers that return from a partition must not outvote the others; nor may a few liars decide alone by claiming
         // to be the only fresh ones.
         boolean ignoreStale = freshVotes.size() >= 2 && 3 * freshVotes.size() > votes.size();
+        freshVoteOpposed = !ignoreStale
+                && !freshVotes.isEmpty()
+                && votes.stream()
+                                .map(received -> received.vote().rosterDigest())
+                                .distinct()
+                                .count()
+                        > 1;
         votes.forEach(this::applyAttachedDelta);
         (ignoreStale ? freshVotes : votes)
                 .forEach(received -> tally.addVote(received.reply().floodfill(), received.vote()));
@@ -331,6 +342,7 @@ public final class RosterPoll {
                 large,
                 contested,
                 conclusive,
+                freshVoteOpposed,
                 tally.isEntryDisputed(context.getOwnPosition()),
                 availability,
                 hotKeyVotes,

@@ -28,6 +28,7 @@ public final class RosterRefresher {
     /** The timeout of a first attempt by a router that is not ready. Each failure doubles it. */
     private static final int INITIAL_TIMEOUT_MILLIS = 900;
 
+    private static final int MAX_STALE_POLL_REPETITION_COUNT = 2;
     private static final long INITIAL_RETRY_MILLIS = 100;
     private static final long MAX_RETRY_MILLIS = 4000;
     private static final long MIN_CHECK_INTERVAL_MILLIS = 5000;
@@ -145,11 +146,28 @@ public final class RosterRefresher {
     }
 
     private void pollWidely() {
+        pollWidely(MAX_STALE_POLL_REPETITION_COUNT);
+    }
+
+    /**
+     * Removed floodfills that return together can be most of a sample, and would confirm their old roster to each other. Their own
+     * polls end within a round trip, so such a poll is repeated. The limit keeps liars from blocking a network's restart.
+     */
+    private void pollWidely(int repetitionCount) {
         nextCheckMillis = context.getMonotonicMillis() + MIN_CHECK_INTERVAL_MILLIS;
         startPoll(
                 PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
                 RosterPoll.Requirement.MAJORITY_OR_FRESH,
-                result -> handleResult(result, true));
+                result -> {
+                    if (result.delta() != null
+                            && result.freshVoteOpposed()
+                            && !result.availability().overloaded()
+                            && repetitionCount > 0) {
+                        pollWidely(repetitionCount - 1);
+                    } else {
+                        handleResult(result, true);
+                    }
+                });
     }
 
     private void startPoll(
