@@ -24,6 +24,9 @@ final class AttachmentFetcher {
     private final FanOutDispatcher dispatcher;
     private final int limit;
 
+    /** Replies that waited out a pause inflate the jitter margin, and a lost fragment must still be pulled within the request's timeout. */
+    private final long maxFragmentMarginMillis;
+
     /** Announced attachments beyond this count are not awaited, or a stalling proxy would hold back the rest. */
     private final int requiredCount;
 
@@ -62,6 +65,8 @@ final class AttachmentFetcher {
     AttachmentFetcher(FanOutDispatcher dispatcher, FanOutPlan plan, int limit) {
         this.dispatcher = dispatcher;
         this.limit = limit;
+        maxFragmentMarginMillis =
+                plan.timeoutMillis() / 4 + dispatcher.getLoadControl().getTimeoutExtensionMillis();
         deferrable = limit == 1 && !plan.rules().isEmpty();
         requiredCount = plan.rules().isEmpty() ? limit : plan.rules().get(0).replyCount();
     }
@@ -259,7 +264,8 @@ final class AttachmentFetcher {
     }
 
     private long getFragmentTimeoutMillis() {
-        return (long) dispatcher.getPeers().getMarginMillis() + FRAGMENT_INTERVAL_MILLIS;
+        return Math.min((long) dispatcher.getPeers().getMarginMillis(), maxFragmentMarginMillis)
+                + FRAGMENT_INTERVAL_MILLIS;
     }
 
     private @Nullable Download findDownload(int targetIndex) {

@@ -33,6 +33,23 @@ class FanOutTest {
     }
 
     @Test
+    void pullsALostFragmentWithinTheTimeoutAfterLateRepliesHaveInflatedTheMargin() {
+        byte[] largeRecord = network.generateBytes(4096);
+        network.setHandler(8, request -> request.reply(request.getPayload(), largeRecord));
+        for (int index = 0; index < 12; index++) {
+            network.links.setDelayMillis(index % 2 == 0 ? 10 : 1000);
+            network.sendRelayed(new Request(network.createTargets(8), List.of(), 0, null, false, 3000));
+        }
+        network.links.setDelayMillis(10);
+        network.links.setFilter(datagram -> datagram.getType() != DatagramType.ATTACHMENT
+                || network.findDatagrams(DatagramType.ATTACHMENT).size() > 1);
+
+        Response response = network.sendRelayed(new Request(network.createTargets(8), List.of(), 1, null, false, 600));
+
+        assertThat(getAttachments(response)).containsExactly(largeRecord);
+    }
+
+    @Test
     void transfersTheAttachmentOnceWithinTheRoundTripOfTheQuorum() {
         Endpoint fastest = network.floodfills.get(3).getEndpoint();
         network.links.setDelayFunction(datagram ->
