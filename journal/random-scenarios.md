@@ -193,3 +193,18 @@ one lookup ends with "no tunnel delivered a response" (`promise_1`).
 `docs/guarantees.md` of commit 153d6e8 lists the 17 seeds; none of them is traced. The second run used the
 correction for [seed 153](replaced-tests.md#after-the-last-fixes) before it was narrowed, so the present checker may report more
 refusals above seed 1,536.
+
+## Calls that wasted their time
+
+These seeds were traced on `7b8dd2c8`. Of 6,000 further seeds from 60,000, in eight patterns without surges, 6 failed on that commit.
+The gain of each fix in failures per seed was not measured.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1113 | 13 removed floodfills returned together. One poll had 8 stale and 4 fresh votes, and confirmed the old table for 24 s. No last relay could resolve its targets. | Such a poll is repeated up to twice. Failing it instead would let liars block a network's restart. |
+| 1295 | A last relay's jitter margin exceeded the request's timeout, 21 s after 10 floodfills had resumed from a pause. It never pulled a lost fragment again. | The margin for a fragment is at most a quarter of the timeout. |
+| 105323, 111371 | A lookup had a weak quorum and awaited further tunnels until its deadline. Its result spanned a clock step, so it was repeated with no time left. | It restarts at the step, and the responses of 4 tunnels suffice. |
+| 102168, 108320 | After a backoff of 7 s, a publish's last attempt left too late for its response. | That attempt starts earlier. Always making a last attempt gave 6 on silent replicas, where `PublishCostTest` allows 5. |
+
+**Open.** In 1295 a partition then broke all tunnels, and the first fallback tunnel took 6.5 s. A recent late answer delayed the
+probes of the other tunnels by 1.5 s, and fallback builds began 1 s after the ordinary ones.

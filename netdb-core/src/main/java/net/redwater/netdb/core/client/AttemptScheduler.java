@@ -57,6 +57,11 @@ final class AttemptScheduler {
         /** Returns the replicas' {@code retry_after}, if more of them are busy than may be hostile. */
         Optional<OperationResult.Busy> findOverloadResult();
 
+        /** Returns whether the caller will discard any result, so that the operation should time out now. */
+        default boolean isObsolete() {
+            return false;
+        }
+
         void handleTimeout();
     }
 
@@ -130,7 +135,7 @@ final class AttemptScheduler {
         return attempts.countRespondingTunnels() >= 2;
     }
 
-    /** Returns whether, in addition, the pool offers no tunnel that has not responded. */
+    /** Returns whether, in addition, the pool offers no tunnel that has not responded, or as many have as a full pool has. */
     boolean haveAllTunnelsResponded() {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
     }
@@ -147,7 +152,7 @@ final class AttemptScheduler {
 
     private void advanceState() {
         long nowMillis = context.getMonotonicMillis();
-        if (state != State.STOPPED && nowMillis >= deadlineMillis) {
+        if (state != State.STOPPED && (nowMillis >= deadlineMillis || operation.isObsolete())) {
             operation.handleTimeout();
             return;
         }
@@ -301,8 +306,17 @@ final class AttemptScheduler {
                     overloadResult.map(OperationResult.Busy::retryAfterMillis).orElse(0L));
         } else {
             ticket.release();
-            backOff(settings.backoff().generateDelayMillis());
+            backOff(limitBackoffMillis(settings.backoff().generateDelayMillis()));
         }
+    }
+
+    /** A publisher's backoff can take most of a call. Unless there was a refusal, an attempt that would be answered too late starts earlier. */
+    private long limitBackoffMillis(long delayMillis) {
+        long remainingMillis = deadlineMillis - context.getMonotonicMillis();
+        long maxDelayMillis = remainingMillis - 2 * (attempts.getOverdueMillis() - attempts.getLatestStartMillis());
+        return refused || maxDelayMillis <= 0 || delayMillis >= remainingMillis
+                ? delayMillis
+                : Math.min(delayMillis, maxDelayMillis);
     }
 
     private void recordRefusal(Attempt attempt) {

@@ -50,6 +50,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private final DirectLookup direct;
     private final AttemptScheduler scheduler;
     private final long startMillis;
+    private final int clockRevision;
     private @Nullable ProxiedLookup proxied;
     private State state;
     private Cancellable saveTimer = Cancellable.NONE;
@@ -73,6 +74,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         this.recordObserver = recordObserver;
         this.callback = callback;
         Environment environment = context.environment();
+        clockRevision = environment.clock().getRevision();
         long startWallMillis = environment.clock().getWallTimeMillis();
         routingKey = context.network().getRoutingKeyAt(environment.crypto(), target.getKey(), startWallMillis);
         tally = new ReadTally(context, target.getKey(), startWallMillis);
@@ -162,6 +164,12 @@ final class LookupOperation implements AttemptScheduler.Operation {
     @Override
     public Optional<OperationResult.Busy> findOverloadResult() {
         return getReferral().isHot() ? Optional.empty() : tally.getReplies().findOverloadResult(getGroups());
+    }
+
+    /** {@link OperationGuard} repeats a lookup that spans a change of the clock, and the repetition needs the remaining time. */
+    @Override
+    public boolean isObsolete() {
+        return context.environment().clock().getRevision() != clockRevision;
     }
 
     @Override

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.PoolKind;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,10 @@ final class SentAttempts {
         return respondingTunnels.size();
     }
 
+    /** A pool that is replacing tunnels keeps offering new ones, so the count of a full pool suffices too. */
     boolean haveAllTunnelsResponded() {
-        return respondingTunnels.containsAll(pool.getTunnels());
+        return respondingTunnels.size() >= PoolKind.CLIENT.getTunnelCount()
+                || respondingTunnels.containsAll(pool.getTunnels());
     }
 
     /** Returns when the latest attempt is overdue. Its last relay responds by then, whatever the floodfills do. */

@@ -27,7 +27,7 @@ public enum PoolKind {
         return random.nextLong(meanLifetimeMillis * 4 / 5, meanLifetimeMillis * 6 / 5);
     }
 
-    int getTunnelCount() {
+    public int getTunnelCount() {
         return tunnelCount;
     }
 }

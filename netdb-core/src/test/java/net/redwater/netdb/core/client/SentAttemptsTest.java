@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
@@ -20,6 +21,26 @@ import org.junit.jupiter.api.Test;
 
 class SentAttemptsTest {
     @Test
+    void responsesOfAFullPoolSufficeAlthoughItOffersAFurtherTunnel() {
+        List<Tunnel> tunnels =
+                IntStream.range(0, 5).mapToObj(SentAttemptsTest::createTunnel).toList();
+        ReadyMembership membership = () -> FloodfillTable.of(List.of());
+        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels), membership);
+        Contact target = new Contact(new RecordKey(9, 0, 0, 0), new byte[32], Endpoint.ofIpv4(1, 1));
+        Request request =
+                new Request(Request.Target.createAll(List.of(target), new byte[1]), List.of(), 0, null, false, 600);
+
+        for (int index = 0; index < 4; index++) {
+            assertThat(attempts.haveAllTunnelsResponded()).isFalse();
+            Attempt attempt = new Attempt(index, tunnels.get(index), 0, 0);
+            attempts.addAttempt(attempt);
+            attempts.sendRequest(attempt, request, 0, response -> {});
+        }
+
+        assertThat(attempts.haveAllTunnelsResponded()).isTrue();
+    }
+
+    @Test
     void retryAvoidsTheFloodfillThatWasTheFirstHop() {
         List<Tunnel> tunnels = List.of(createTunnel(1, 2, 3), createTunnel(1, 2, 4), createTunnel(4, 1, 2));
         Contact firstHop = new Contact(tunnels.get(0).getRelayKeys().get(0), new byte[32], Endpoint.ofIpv4(1, 1));
@@ -32,12 +53,12 @@ class SentAttemptsTest {
     }
 
     private static Tunnel createTunnel(int... positions) {
-        return new IdleTunnel(Arrays.stream(positions)
+        return new RespondingTunnel(Arrays.stream(positions)
                 .mapToObj(position -> new RecordKey(position, 0, 0, 0))
                 .toList());
     }
 
-    private record IdleTunnel(List<RecordKey> getRelayKeys) implements Tunnel {
+    private record RespondingTunnel(List<RecordKey> getRelayKeys) implements Tunnel {
         @Override
         public long getRoundTripMillis() {
             return 0;
@@ -45,6 +66,7 @@ class SentAttemptsTest {
 
         @Override
         public Cancellable send(Request request, Consumer<Response> callback) {
+            callback.accept(new Response(List.of(), List.of(), false));
             return Cancellable.NONE;
         }
     }

@@ -1,0 +1,68 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.OPERATION_TIMEOUT_MILLIS;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+
+/** Calls that must not spend their time on a backoff, or on a result that will be discarded. */
+class CallDeadlineTest {
+    @Test
+    void publishWithTheMaximumBackoffIsSavedIfReplicasReturnDuringTheCall() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(4)
+                .linkRttMillis(300, 400)
+                .start();
+        ServiceIdentity service = network.createService();
+        SimulatedRouter publisher = network.getRouter(10);
+        for (int roundIndex = 0; roundIndex < 12; roundIndex++) {
+            assertSaved(publisher, service, network.createRecord());
+            List<SimulatedRouter> replicas = network.getRouters().subList(0, 2);
+            replicas.forEach(replica -> replica.setPaused(true));
+            for (int failureIndex = 0; failureIndex < 2; failureIndex++) {
+                assertThat(publisher.publish(service, network.createRecord()))
+                        .isInstanceOf(OperationResult.Unavailable.class);
+            }
+            List<OperationResult> results = new ArrayList<>();
+            publisher.getPublisher(service).publish(network.createRecord(), results::add);
+            network.advanceTime(3000);
+            replicas.forEach(replica -> replica.setPaused(false));
+            network.advanceTime(60_000);
+
+            assertThat(results).singleElement().isInstanceOf(OperationResult.Saved.class);
+        }
+    }
+
+    @Test
+    void lookupThatAwaitsFurtherTunnelsRestartsWhenTheClockSteps() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(40)
+                .linkRttMillis(350, 400)
+                .start();
+        ServiceIdentity service = network.createService();
+        ServiceRecord body = network.createRecord();
+        SimulatedRouter reader = network.getRouter(41);
+        assertSaved(network.getRouter(40), service, body);
+        assertFound(reader, service, body);
+        ReplicaGroups groups = reader.getNode().getReplicas(service.address().getKey());
+        network.resolveContacts(groups.getWitnesses()).forEach(witness -> witness.setPaused(true));
+
+        List<OperationResult> results = new ArrayList<>();
+        reader.getClient().lookup(service.address(), results::add);
+        network.advanceTime(100);
+        reader.stepClock(-50_000);
+        network.advanceTime(OPERATION_TIMEOUT_MILLIS);
+
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
+    }
+}
