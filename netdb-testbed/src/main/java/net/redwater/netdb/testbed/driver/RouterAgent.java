@@ -147,7 +147,8 @@ final class RouterAgent {
     }
 
     private void recordSnapshot() {
-        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
+        // A router that restarts from a backup into a pause must not keep counting as a holder of later versions.
+        RouterMachine.Instance instance = router.getMachine().findInstance();
         if (instance != null) {
             router.getRecorder().recordSnapshot(instance.node().getStoredRecords());
         }
