@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import net.redwater.netdb.core.directory.RelayRecord;
@@ -56,7 +57,9 @@ public final class ClientFactory {
     }
 
     public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {
-        return new Publisher(createContext(tunnels), service, versionMemory, restrictionMemory, record -> result -> {});
+        WorkBudget workBudget = new WorkBudget(environment.clock());
+        ClientContext context = createContext(tunnels, workBudget, () -> !workBudget.isRenewalDue());
+        return new Publisher(context, service, versionMemory, restrictionMemory, record -> result -> {});
     }
 
     /** Creates the publisher of the router's own record. {@code observer} gets each record, then its result. */
@@ -92,6 +95,10 @@ public final class ClientFactory {
     }
 
     private ClientContext createContext(TunnelPool tunnels) {
+        return createContext(tunnels, new WorkBudget(environment.clock()), () -> false);
+    }
+
+    private ClientContext createContext(TunnelPool tunnels, WorkBudget workBudget, BooleanSupplier isDeferrable) {
 
         return new ClientContext(
                 environment,
@@ -100,9 +107,9 @@ public final class ClientFactory {
                 validator,
                 tunnels,
                 admission,
-                attemptQueue.createLane(),
+                attemptQueue.createLane(isDeferrable),
                 new HedgeBudget(environment.clock()),
-                new WorkBudget(environment.clock()),
+                workBudget,
                 new HotKeys(environment),
                 new RetainedRecords());
     }

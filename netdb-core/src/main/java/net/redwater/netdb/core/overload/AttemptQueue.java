@@ -6,6 +6,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.runtime.Environment;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class AttemptQueue {
     private static final long MAX_FIFO_WAIT_MILLIS = 2500;
 
     private static final int MAX_FIFO_ROUND_TRIP_COUNT = 4;
+
+    /** The timeout of a call that the pacer has admitted. */
+    private static final long ADMISSION_MILLIS = 10_000;
 
     private static final Comparator<Ticket> OLDEST_FIRST = Comparator.<Ticket, Rank>comparing(ticket -> ticket.rank)
             .thenComparingLong(ticket -> ticket.firstCallNumber);
@@ -53,17 +57,20 @@ public final class AttemptQueue {
     private final Admission admission;
     private final CongestionWindow routerWindow = new CongestionWindow();
     private final Set<Lane> waitingLanes = new LinkedHashSet<>();
+    private final PublishPacer pacer;
     private final DeadlineTimer dispatchTimer;
     private long callCount;
 
     public AttemptQueue(Environment environment, Admission admission) {
         this.environment = environment;
         this.admission = admission;
+        pacer = new PublishPacer(environment, admission);
         dispatchTimer = new DeadlineTimer(environment, this::dispatchPermits);
     }
 
-    public Lane createLane() {
-        return new Lane();
+    /** While {@code isDeferrable}, the identity's calls also wait for the {@link PublishPacer}. */
+    public Lane createLane(BooleanSupplier isDeferrable) {
+        return new Lane(isDeferrable);
     }
 
     /** The window and the waiting operations of one identity. */
@@ -72,7 +79,14 @@ public final class AttemptQueue {
         private final NavigableSet<Ticket> oldestFirst = new TreeSet<>(OLDEST_FIRST);
         private final NavigableSet<Ticket> newestFirst = new TreeSet<>(NEWEST_FIRST);
 
-        private Lane() {}
+        private final BooleanSupplier isDeferrable;
+
+        /** Until then the pacer has admitted this identity, so that a publish that has built its tunnel continues. */
+        private long admittedUntilMillis = Long.MIN_VALUE;
+
+        private Lane(BooleanSupplier isDeferrable) {
+            this.isDeferrable = isDeferrable;
+        }
 
         public Ticket createTicket() {
             return new Ticket(this);
@@ -90,6 +104,25 @@ public final class AttemptQueue {
         /** Returns whether there is no sign of congestion, so that the identity may do optional work. */
         public boolean hasSlack() {
             return !hasBacklog() && !wasCongestedSince(getNowMillis()) && admission.mayStart(Priority.OPTIONAL);
+        }
+
+        private boolean needsPacer(long nowMillis) {
+            return nowMillis >= admittedUntilMillis && isDeferrable.getAsBoolean();
+        }
+
+        /** Returns the earliest time of this identity's next permit, unless another permit is released before. */
+        private long getPermitMillis(long nowMillis) {
+            if (!window.isOpen()) {
+                return DeadlineTimer.NEVER;
+            }
+            // Without congestion the router's window is not enforced, so identities that cannot send block no others.
+            long windowMillis = routerWindow.isOpen() ? nowMillis : routerWindow.getCongestionEndMillis();
+            return Math.max(windowMillis, needsPacer(nowMillis) ? pacer.getStartMillis(nowMillis) : nowMillis);
+        }
+
+        private boolean mayAcquirePermit() {
+            long nowMillis = getNowMillis();
+            return getPermitMillis(nowMillis) <= nowMillis;
         }
 
         private Ticket selectTicket() {
@@ -125,13 +158,15 @@ public final class AttemptQueue {
             assert permitListener == null : "the ticket is already waiting";
             if (holdsPermit) {
                 listener.run();
-            } else if (!dispatchTimer.isSet() && lane.window.isOpen() && isRouterWindowOpen()) {
+                return;
+            }
+            sinceMillis = getNowMillis();
+            if (lane.mayAcquirePermit() && selectLane() == null) {
                 issuePermit(listener);
             } else {
                 rank = newRank;
                 waited = true;
                 permitListener = listener;
-                sinceMillis = getNowMillis();
                 enqueue();
                 scheduleDispatch();
             }
@@ -174,8 +209,13 @@ public final class AttemptQueue {
         }
 
         private void issuePermit(Runnable listener) {
+            long nowMillis = getNowMillis();
+            if (lane.needsPacer(nowMillis)) {
+                pacer.recordStart(nowMillis);
+                lane.admittedUntilMillis = sinceMillis + ADMISSION_MILLIS;
+            }
             holdsPermit = true;
-            sinceMillis = getNowMillis();
+            sinceMillis = nowMillis;
             lane.window.addPermit();
             routerWindow.addPermit();
             listener.run();
@@ -197,11 +237,6 @@ public final class AttemptQueue {
         }
     }
 
-    /** Without congestion the router's window is not enforced, so that identities which cannot send do not block the others. */
-    private boolean isRouterWindowOpen() {
-        return routerWindow.isOpen() || getNowMillis() >= routerWindow.getCongestionEndMillis();
-    }
-
     private void adjustRouterWindow(long permitMillis) {
         long nowMillis = getNowMillis();
         double pressure = admission.getPressure();
@@ -217,20 +252,23 @@ public final class AttemptQueue {
 
     private @Nullable Lane selectLane() {
         return waitingLanes.stream()
-                .filter(lane -> lane.window.isOpen())
+                .filter(Lane::mayAcquirePermit)
                 .min(LANE_ORDER)
                 .orElse(null);
     }
 
     /** Waiting operations run from a timer, so that none runs within the call by which another has released its permit. */
     private void scheduleDispatch() {
-        if (!waitingLanes.isEmpty() && selectLane() != null) {
-            dispatchTimer.setDeadline(isRouterWindowOpen() ? getNowMillis() : routerWindow.getCongestionEndMillis());
+        long nowMillis = getNowMillis();
+        long permitMillis = DeadlineTimer.NEVER;
+        for (Lane lane : waitingLanes) {
+            permitMillis = Math.min(permitMillis, lane.getPermitMillis(nowMillis));
         }
+        dispatchTimer.setDeadline(permitMillis);
     }
 
     private void dispatchPermits() {
-        for (Lane lane = selectLane(); lane != null && isRouterWindowOpen(); lane = selectLane()) {
+        for (Lane lane = selectLane(); lane != null; lane = selectLane()) {
             Ticket ticket = lane.selectTicket();
             Runnable listener = Objects.requireNonNull(ticket.permitListener);
             ticket.dequeue();

@@ -27,7 +27,7 @@ class AttemptQueueTest {
             return pressure;
         }
     });
-    private final AttemptQueue.Lane lane = queue.createLane();
+    private final AttemptQueue.Lane lane = queue.createLane(() -> false);
 
     /** The tickets that hold a permit, in the order in which they got it. */
     private final List<AttemptQueue.Ticket> started = new ArrayList<>();
@@ -74,7 +74,7 @@ class AttemptQueueTest {
         completeRoundTrip(ticket -> ticket.recordRefusal(0));
         started.clear();
 
-        AttemptQueue.Lane otherLane = queue.createLane();
+        AttemptQueue.Lane otherLane = queue.createLane(() -> false);
         submitTickets(otherLane, CongestionWindow.INITIAL_SIZE);
 
         assertThat(started).hasSize(CongestionWindow.INITIAL_SIZE);
@@ -87,8 +87,8 @@ class AttemptQueueTest {
         pressure = 1;
         IntStream.range(0, 4).forEach(round -> completeRoundTrip(AttemptQueue.Ticket::recordResponse));
         assertThat(started).hasSize(CongestionWindow.MIN_SIZE);
-        AttemptQueue.Ticket lookup = submitTicket(queue.createLane(), AttemptQueue.Rank.LOOKUP);
-        AttemptQueue.Ticket renewal = submitTicket(queue.createLane(), AttemptQueue.Rank.RENEWAL);
+        AttemptQueue.Ticket lookup = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.LOOKUP);
+        AttemptQueue.Ticket renewal = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.RENEWAL);
 
         started.remove(0).release();
         started.remove(0).release();
@@ -114,7 +114,7 @@ class AttemptQueueTest {
         submitTickets(lane, 100);
         pressure = 1;
         completeRoundTrip(AttemptQueue.Ticket::recordResponse);
-        AttemptQueue.Ticket other = submitTicket(queue.createLane(), AttemptQueue.Rank.LOOKUP);
+        AttemptQueue.Ticket other = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.LOOKUP);
         assertThat(started).doesNotContain(other);
 
         network.getScheduler().advanceTime(CongestionWindow.CONGESTION_MILLIS);
@@ -143,6 +143,44 @@ class AttemptQueueTest {
 
         assertThat(started).isEmpty();
         assertThat(lane.hasBacklog()).isFalse();
+    }
+
+    @Test
+    void deferrablePublishesWaitForTheEndOfPressureButOtherCallsDoNot() {
+        pressure = 1;
+        AttemptQueue.Ticket first = submitTicket(queue.createLane(() -> true), AttemptQueue.Rank.PUBLISH);
+        AttemptQueue.Ticket second = submitTicket(queue.createLane(() -> true), AttemptQueue.Rank.PUBLISH);
+        AttemptQueue.Ticket renewal = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.RENEWAL);
+        AttemptQueue.Ticket lookup = submitTicket(lane, AttemptQueue.Rank.LOOKUP);
+        network.getScheduler().advanceTime(9000);
+        assertThat(started).containsExactly(first, renewal, lookup);
+
+        pressure = 0;
+        network.getScheduler().advanceTime(4000);
+
+        assertThat(started).endsWith(second);
+    }
+
+    @Test
+    void admittedPublishContinuesUnderPressure() {
+        AttemptQueue.Lane serviceLane = queue.createLane(() -> true);
+        submitTicket(serviceLane, AttemptQueue.Rank.LOOKUP);
+        pressure = 1;
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+
+        AttemptQueue.Ticket store = submitTicket(serviceLane, AttemptQueue.Rank.PUBLISH);
+
+        assertThat(started).containsExactly(store);
+    }
+
+    @Test
+    void lastingPressureAdmitsOneDeferrablePublishPerMinute() {
+        pressure = 1;
+        IntStream.range(0, 10).forEach(index -> submitTicket(queue.createLane(() -> true), AttemptQueue.Rank.PUBLISH));
+
+        network.getScheduler().advanceTime(150_000);
+
+        assertThat(started).hasSize(3);
     }
 
     private List<AttemptQueue.Ticket> submitTickets(AttemptQueue.Lane targetLane, int count) {
