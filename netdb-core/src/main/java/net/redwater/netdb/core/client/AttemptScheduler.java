@@ -123,9 +123,9 @@ final class AttemptScheduler {
         }
     }
 
-    /** Ends a backoff, because the operation has made progress by itself. */
+    /** Ends the wait for the next attempt, because the operation has made progress by itself that no earlier one includes. */
     void retryNow() {
-        if (state == State.BACKING_OFF) {
+        if (state == State.BACKING_OFF || state == State.AWAITING_RESPONSE) {
             backOff(0);
         }
     }

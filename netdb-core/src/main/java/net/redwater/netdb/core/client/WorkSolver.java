@@ -17,6 +17,7 @@ final class WorkSolver {
     private StoreQuery query;
     private int solvedBits;
     private int targetBits;
+    private int marginBits = 1;
     private long lastNonce;
     private Cancellable timer = Cancellable.NONE;
 
@@ -31,10 +32,14 @@ final class WorkSolver {
         return query;
     }
 
-    /** Unless {@code priceBits} is already paid, searches for one bit more, because a price under attack is rising. */
+    /**
+     * Unless {@code priceBits} is already paid, searches for more, because the price may rise until the next attempt arrives. The
+     * margin doubles whenever the price has overtaken a solution.
+     */
     void solvePrice(int priceBits) {
         if (priceBits > solvedBits) {
-            targetBits = Math.min(priceBits + 1, ProofOfWork.MAX_BITS);
+            marginBits *= solvedBits > 0 && !isSolving() ? 2 : 1;
+            targetBits = Math.min(priceBits + marginBits, ProofOfWork.MAX_BITS);
             scheduleSlice();
         }
     }

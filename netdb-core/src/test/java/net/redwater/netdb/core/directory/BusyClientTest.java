@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
@@ -130,6 +131,27 @@ class BusyClientTest {
 
         assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
         assertThat(Collections.max(paidBits)).isBetween(11, 20);
+    }
+
+    @Test
+    void publisherOvertakesAPriceThatRisesWithEachAttempt() {
+        List<IncomingRequest> refusedQueries = new ArrayList<>();
+        for (DirectoryFixture.Router router : fixture.getClosest()) {
+            AtomicInteger priceBits = new AtomicInteger(2);
+            router.handlerOverrides.put(RequestType.STORE, request -> {
+                StoreQuery query = StoreQuery.decode(request.getPayload());
+                int paidBits = ProofOfWork.countBits(fixture.records.crypto, query);
+                if (paidBits < priceBits.getAndUpdate(bits -> Math.max(bits, paidBits + 1)) + 8) {
+                    refusedQueries.add(request);
+                    request.refuse(new DirectoryReply.Busy(2000, priceBits.get()).encode());
+                } else {
+                    router.server.handleRequest(request);
+                }
+            });
+        }
+
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+        assertThat(refusedQueries.size() / 8).as("refused attempts").isLessThanOrEqualTo(4);
     }
 
     @Test
