@@ -60,4 +60,14 @@ public final class Flow {
     public void recordPull() {
         share.recordPull();
     }
+
+    /** Adds the expected response to a relayed request to the uplink's backlog. It is sent too late to steer admission. */
+    public void reserveResponse() {
+        share.reserveResponse();
+    }
+
+    /** Follows the sending of a response's datagram, which {@link #reserveResponse} has already counted. */
+    public void releaseResponse(int payloadBytes) {
+        share.releaseResponse(source.getWireBytes(payloadBytes));
+    }
 }

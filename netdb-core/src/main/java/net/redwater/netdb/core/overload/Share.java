@@ -14,7 +14,7 @@ public final class Share {
     private static final double MAX_BACKLOG_RATIO = 4;
 
     private static final double MAX_FAIR_FRACTION = 1.0 / 8;
-    private static final int MAX_OFFER_COUNT = 2048;
+    private static final int INITIAL_RESPONSE_BYTES = 600;
 
     private final Environment environment;
     private final Uplink uplink;
@@ -24,8 +24,8 @@ public final class Share {
     private final LeakyBucket reservation;
 
     private final FairAdmission fairAdmission;
-    private double offerCount = 1;
-    private double pullCount = 1;
+    private final YieldEstimator pullsPerOffer = new YieldEstimator(1);
+    private final YieldEstimator bytesPerResponse = new YieldEstimator(INITIAL_RESPONSE_BYTES);
 
     Share(Environment environment, Uplink uplink, TrafficClass trafficClass) {
         this.environment = environment;
@@ -99,16 +99,26 @@ public final class Share {
 
     /** Counts an offered attachment, and returns how many pulls recent offers have had on average. */
     double recordOffer() {
-        if (++offerCount >= MAX_OFFER_COUNT) {
-            offerCount /= 2;
-            pullCount /= 2;
-        }
-
-        return pullCount / offerCount;
+        return pullsPerOffer.recordCause();
     }
 
     void recordPull() {
-        pullCount++;
+        pullsPerOffer.recordYield(1);
+    }
+
+    void reserveResponse() {
+        commitBytes(bytesPerResponse.recordCause());
+    }
+
+    void releaseResponse(int byteCount) {
+        bytesPerResponse.recordYield(byteCount);
+        commitBytes(-byteCount);
+    }
+
+    private void commitBytes(double byteCount) {
+        long nowMillis = getNowMillis();
+        uplink.commitBlob(byteCount, nowMillis);
+        reservation.addAmount(byteCount / uplink.getBytesPerMilli(), nowMillis);
     }
 
     private long getNowMillis() {

@@ -136,6 +136,38 @@ class RelayOverloadTest {
     }
 
     @Test
+    void storeIsNotRefusedBecauseOfItsOwnEarlierCells() {
+        Tunnel tunnel = network.createClientPool().getTunnels().get(0);
+        Request store = new Request(network.createRequest().targets(), List.of(), 1, new byte[4096], false, 1000);
+        TunnelTestNetwork.Router firstRelay = network.getRelay(tunnel, 0);
+        fillUplink(firstRelay, 200);
+        firstRelay
+                .loadControl
+                .createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1, 1))
+                .chargeDatagram(14_000);
+
+        assertThat(network.awaitResponse(tunnel, store).relayBusy()).isFalse();
+    }
+
+    @Test
+    void relayRefusesABurstWhoseResponsesItCouldNotSend() {
+        Tunnel tunnel = network.createClientPool().getTunnels().get(0);
+        network.handler = request -> request.reply(new byte[1], new byte[Request.MAX_BLOB_BYTES]);
+        for (int index = 0; index < 10; index++) {
+            network.awaitResponse(tunnel, network.createRequest());
+            network.scheduler.advanceTime(1000);
+        }
+        List<Response> responses = new ArrayList<>();
+
+        for (int index = 0; index < 20; index++) {
+            tunnel.send(network.createRequest(), responses::add);
+        }
+        network.scheduler.advanceTime(5000);
+
+        assertThat(responses).hasSize(20).anyMatch(response -> !response.relayBusy());
+    }
+
+    @Test
     void fullFirstHopsAreBypassed() {
         TunnelPool pool = network.createClientPool();
         Set<RecordKey> firstHops = TunnelTestNetwork.getFirstHopKeys(pool);

@@ -70,7 +70,11 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
 
     /** Sends a cell at this tunnel's expense. */
     final void sendCell(Link link, Cell cell) {
-        flow.chargeDatagram(CellSizes.getDatagramBytes(cell.body().length));
+        int datagramBytes = CellSizes.getDatagramBytes(cell.body().length);
+        flow.chargeDatagram(datagramBytes);
         link.sendCell(cell);
+        if (link == inboundLink && cell.body().length > CellSizes.MIN_BODY_BYTES) {
+            flow.releaseResponse(datagramBytes);
+        }
     }
 }

@@ -31,6 +31,9 @@ public final class RelayService {
     /** Builds are refused well before cells are, so that new tunnels and their stores leave room for existing ones. */
     private static final double MAX_BUILD_PRESSURE = 0.25;
 
+    /** Larger cells carry stores, whose responses are small. */
+    private static final int MAX_LOOKUP_BODY_BYTES = 880;
+
     /** A build may be for a publish that is due. Stating that would tell each relay whose tunnel it is. */
     private static final Priority BUILD_PRIORITY = Priority.UPKEEP;
 
@@ -125,7 +128,7 @@ public final class RelayService {
         return exchange.getLoadControl().createFlow(TrafficClass.RELAY, ++flowCount, previousHop);
     }
 
-    /** Returns whether a first or middle relay has time and bandwidth for a forward cell. */
+    /** Returns whether a first or middle relay has time and bandwidth for the request that begins with a cell of this size. */
     boolean admitCell(Flow flow, int bodyBytes) {
         return admitWork(exchange.getLoadControl().admitForwarding(), flow, bodyBytes);
     }
@@ -142,6 +145,8 @@ public final class RelayService {
         boolean admitted = hasTime && flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
         if (!admitted) {
             refusedCellCounter.increment();
+        } else if (bodyBytes <= MAX_LOOKUP_BODY_BYTES) {
+            flow.reserveResponse();
         }
         return admitted;
     }
