@@ -19,8 +19,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Test classes run in one JVM per two cores. Most simulate on one thread, which leaves a core for the JIT. -->
-    <forkCount>0.5C</forkCount>
+    <!-- Test classes run in three JVMs per four cores. Most simulate on one thread, which leaves a core for the JIT. -->
+    <forkCount>0.75C</forkCount>
     <argLine>-Xmx1g -XX:+UseSerialGC</argLine>
     <!-- Records carry byte arrays that are never modified; they are not used as map keys. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF</errorprone.options>
@@ -131,6 +131,13 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <excludes>
+            <!-- Surefire's default. -->
+            <exclude>**/*$*</exclude>
+            <!-- Exhaustive searches. Their suites in .ci/suites select them with -Dtest, which overrides this list. -->
+            <exclude>**/ReplicationModelTest.java</exclude>
+            <exclude>**/SybilMatrixTest.java</exclude>
+          </excludes>
           <properties>
             <configurationParameters>
               jqwik.database =
