@@ -141,7 +141,7 @@ class BusyClientTest {
             router.handlerOverrides.put(RequestType.STORE, request -> {
                 StoreQuery query = StoreQuery.decode(request.getPayload());
                 int paidBits = ProofOfWork.countBits(fixture.records.crypto, query);
-                if (paidBits < priceBits.getAndUpdate(bits -> Math.max(bits, paidBits + 1)) + 8) {
+                if (paidBits < priceBits.getAndUpdate(bits -> Math.max(bits, paidBits + 1)) + 4) {
                     refusedQueries.add(request);
                     request.refuse(new DirectoryReply.Busy(2000, priceBits.get()).encode());
                 } else {
@@ -151,7 +151,7 @@ class BusyClientTest {
         }
 
         assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
-        assertThat(refusedQueries.size() / 8).as("refused attempts").isLessThanOrEqualTo(4);
+        assertThat(refusedQueries.size() / 8).as("refused attempts").isLessThanOrEqualTo(3);
     }
 
     @Test
