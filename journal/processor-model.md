@@ -17,7 +17,7 @@ five times the publishes.
 | Addition | Why |
 |---|---|
 | A cost per public-key operation | It separates datagrams that need a key agreement from those that do not, so refusing early pays. |
-| A cost per hash | Proof of work hashes 1,024 times per millisecond and publish. It changes the goodput of the surges by at most 5%. |
+| A cost per hash | Proof of work hashes 1,024 times per millisecond and publish. It changes the goodput of the surges by at most 5%. Roster digests were charged at first, so a miss in the shared, weakly referenced `MembershipCache` cost virtual time, and runs of one seed differed. They are now free. |
 | A buffer of 1,024 datagrams per router | Each router has its own socket. |
 | A datagram leaves when its task's work is done | Before, it left at the task's start. |
 | `link_timers` | On real sockets a link's delay is a timer of the sender, so lag counts twice per hop. This is an artifact of the testbed, and therefore off by default. |

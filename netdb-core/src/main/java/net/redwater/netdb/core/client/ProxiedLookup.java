@@ -1,6 +1,6 @@
 package net.redwater.netdb.core.client;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,7 @@ final class ProxiedLookup {
     private final ReadTally tally;
     private final ProxySelector selector;
     private final long startMillis;
-    private final Map<Attempt, SentRequest> sentRequests = new HashMap<>();
+    private final Map<Attempt, SentRequest> sentRequests = new LinkedHashMap<>();
 
     /** The proxies whose answers were valid, in order of arrival. */
     private final Set<Contact> attestingProxies = new LinkedHashSet<>();

@@ -14,6 +14,11 @@ public interface CryptoSuite {
     /** Returns the SHA-256 of the concatenation of {@code parts}. */
     byte[] hash(byte[]... parts);
 
+    /** Equals {@link #hash}, but must not be metered: routers share a cache of the results, so the call count is nondeterministic. */
+    default byte[] hashUnmetered(byte[]... parts) {
+        return hash(parts);
+    }
+
     /** Returns the HMAC-SHA-256 of the concatenation of {@code parts}. */
     byte[] hmac(byte[] key, byte[]... parts);
 

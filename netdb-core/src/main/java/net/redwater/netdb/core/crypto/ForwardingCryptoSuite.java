@@ -17,6 +17,11 @@ public abstract class ForwardingCryptoSuite implements CryptoSuite {
     }
 
     @Override
+    public final byte[] hashUnmetered(byte[]... parts) {
+        return delegate.hashUnmetered(parts);
+    }
+
+    @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return delegate.hmac(key, parts);
     }

@@ -7,6 +7,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.engine.EventEngine;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
@@ -51,6 +57,20 @@ class SimulatedProcessorTest {
             crypto.hash(keyPair.getPublicKey());
         }
         assertThat(processor.sendDatagram()).isEqualTo(270);
+    }
+
+    @Test
+    void membershipCacheMissesCostNoVirtualTime() {
+        SimulatedProcessor processor = createProcessor("datagram_us = 10, key_agreement_us = 100");
+        CryptoSuite crypto = processor.meterCrypto(new StandInCryptoSuite());
+        Contact contact = new Contact(new RecordKey(1, 0, 0, 0), new byte[32], Endpoint.ofIpv4(1, 1));
+        for (int count = 0; count < SimulatedProcessor.HASHES_PER_KEY_AGREEMENT; count++) {
+            MembershipCache cache = new MembershipCache();
+            Roster roster = cache.getTrustedRoster(crypto, List.of(new Floodfill(contact, 0)));
+            cache.getTable(crypto, roster, 0);
+            roster.getSketch(crypto);
+        }
+        assertThat(processor.sendDatagram()).isEqualTo(10);
     }
 
     @Test

@@ -9,7 +9,7 @@ public record Digest(long high, long low) {
     public static final int BYTES = 16;
 
     public static Digest compute(CryptoSuite crypto, byte[]... parts) {
-        return read(new ByteReader(crypto.hash(parts)));
+        return read(new ByteReader(crypto.hashUnmetered(parts)));
     }
 
     public static Digest read(ByteReader reader) {
