@@ -196,6 +196,8 @@ public final class ClockVerifier {
 
     private void verifyTime(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
         ClockJump systemJump = history.getJump();
+        // If the network had shared a step that this process has seen, the peers would state it.
+        boolean isJumpInherited = clock.getUnverifiedStepMillis() == 0;
         ClockJump sharedJump = comparison.findSharedJump(adjustmentMillis, getMaxSkewMillis());
         long retentionMillis = context.getParameters().getMaxRetentionMillis();
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
@@ -214,6 +216,7 @@ public final class ClockVerifier {
             if (!sharedJump.equals(ClockJump.NONE)) {
                 clock.restoreAdjustment(sharedJump);
             } else if (!everVerified
+                    && isJumpInherited
                     && clock.isSystemClockVerified()
                     && Math.abs(systemJump.offsetMillis()) > getMaxSkewMillis()) {
                 clock.restoreAdjustment(systemJump);
