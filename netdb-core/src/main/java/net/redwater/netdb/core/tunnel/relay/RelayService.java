@@ -141,8 +141,9 @@ public final class RelayService {
     }
 
     private boolean admitWork(boolean hasTime, Flow flow, int bodyBytes) {
-        // Large cells carry stores, which cost more than lookups and can wait.
-        boolean admitted = hasTime && flow.admitRequest(Math.pow((double) bodyBytes / CellSizes.MAX_BODY_BYTES, 4));
+        // Stores cost more than lookups, but with a lower rank than the largest lookup a surge would starve them.
+        double sizeFraction = (double) Math.min(bodyBytes, MAX_LOOKUP_BODY_BYTES) / CellSizes.MAX_BODY_BYTES;
+        boolean admitted = hasTime && flow.admitRequest(Math.pow(sizeFraction, 4));
         if (!admitted) {
             refusedCellCounter.increment();
         } else if (bodyBytes <= MAX_LOOKUP_BODY_BYTES) {
