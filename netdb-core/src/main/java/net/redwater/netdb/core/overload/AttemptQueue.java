@@ -96,9 +96,10 @@ public final class AttemptQueue {
             return !oldestFirst.isEmpty();
         }
 
-        /** Returns whether refusals had made this identity's window shrink shortly before {@code monotonicMillis}, or have since. */
+        /** Returns whether refusals or the pacer had slowed this identity shortly before {@code monotonicMillis}, or have since. */
         public boolean wasCongestedSince(long monotonicMillis) {
-            return window.getCongestionEndMillis() > monotonicMillis;
+            return window.getCongestionEndMillis() > monotonicMillis
+                    || (isDeferrable.getAsBoolean() && pacer.wasDeferringSince(monotonicMillis));
         }
 
         /** Returns whether there is no sign of congestion, so that the identity may do optional work. */

@@ -43,6 +43,10 @@ final class PublishPacer {
         return Math.max(nowMillis, retryMillis);
     }
 
+    boolean wasDeferringSince(long monotonicMillis) {
+        return retryMillis > monotonicMillis;
+    }
+
     void recordStart(long nowMillis) {
         startMillis = nowMillis;
     }
