@@ -126,6 +126,7 @@ each decision; [docs](../docs) has the current ones.
 - [What random scenarios found](random-scenarios.md)
 - [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)
 - [A checker that fails every wrong answer](stricter-checker.md)
+- [Publishes and relays under overload](deferred-publishes.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)

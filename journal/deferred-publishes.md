@@ -1,0 +1,45 @@
+# Publishes and relays under overload
+
+All figures are from the simulator, one run each.
+
+## Deferring publishes
+
+`hot-key.toml` [did not recover](overload-on-sockets.md) from its surge. An eighth of it reproduces that on 4 modelled cores at 60 µs a datagram.
+A window of 4 per router lets retried publishes keep every queue above the delay at which work is refused.
+
+| Option | Lookups/s in the surge | Failed lookups after it |
+|---|---|---|
+| Before | 383 | 11,429, until the end |
+| An identity's window may fall to 1 | 395 | 10,046, until the end |
+| No uplink estimate under processor delay | 390 | 2,022 |
+| The router's window may fall to 1 | 750 | 61 |
+| Publishes paced by the pressure, polled at a fixed interval | 751 to 941 | 6 to 178 |
+| **First and early publishes back off while the pressure is 0.5 or more** | 1,167 | 3 |
+
+We infer that fixed polls let all routers of a core use the same gap. A threshold of 0.1 gave 1,261 a second, with 12 publish violations.
+The result has not been measured on real sockets.
+
+## Relays with thin uplinks
+
+1,200 `UPLINK_SURGE` seeds from 20,000 on.
+
+| Option | Calls that overload excuses | Failing seeds |
+|---|---|---|
+| Before | 75,559 | 4 |
+| A: the first cell decides for its whole request | 78,319 | 2 |
+| A, and rarer rebuilds while builds are refused | 76,509 | 3 |
+| **A, and B: the expected response counts at admission** | 65,498 | 5 |
+| A, B and rarer rebuilds | 65,218 | 2 |
+| Those, and stores ranked like the largest lookups | 66,386 | 2 |
+
+B without A failed 14 of 300 seeds. Rarer rebuilds delayed the bypass of full first hops, and were dropped, although a surge still causes
+hundreds of refused builds a second, against O4. B now also charges the share's reservation. We kept the rank of stores in the hope that it
+would fix seed 222, where 13 publishes fall below the goodput floor. It did not.
+
+## Other causes
+
+| Failure | Cause | Correction |
+|---|---|---|
+| 4 `SMALL_STORES` seeds | The price overtook each solution, or a solution waited for an unpaid attempt and its backoff. | The margin doubles, and a solution is sent at once. |
+| One lookup of the Sybil matrix | Sybils' refusals ended a request before most seniors were asked, which looked like a saturated key. | Refusals of juniors alone are no such sign. Proxy queries fell from 0.059 per lookup to 0. |
+| Seeds 1039, 202635, 203243, 205263 | A restarted router took the correction of its own clock for a step of the network. | It inherits only a step from before its start. |
