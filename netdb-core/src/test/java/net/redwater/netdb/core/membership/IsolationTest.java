@@ -41,20 +41,24 @@ class IsolationTest {
     void staleMajorityOfOnePollDoesNotConfirmARemovedRoster() {
         MembershipCluster cluster = MembershipCluster.start(16, 0);
         cluster.advanceTime(30_000);
-        List<MembershipRouter> removed = cluster.getRouters(11, 16);
+        List<MembershipRouter> removed = cluster.getRouters(9, 16);
         MembershipRouter reader = removed.get(0);
-        removed.forEach(MembershipRouter::pause);
-        cluster.advanceTime(150_000);
-        assertThat(cluster.getRouter(0).getFloodfills()).hasSize(11);
+        // 7 of 16 floodfills that fail at once are not removed in this time.
+        for (List<MembershipRouter> batch : List.of(removed.subList(0, 4), removed.subList(4, 7))) {
+            batch.forEach(MembershipRouter::pause);
+            cluster.advanceTime(150_000);
+        }
+        assertThat(cluster.getRouter(0).getFloodfills()).hasSize(9);
 
-        // The first poll gets 4 stale votes and 1 fresh vote.
-        cluster.partition(cluster.getRouters(10, 16));
+        // The first poll gets 6 stale and 2 fresh votes, which are a majority of its 15 peers. Later polls get all 9
+        // fresh votes.
+        cluster.getRouters(2, 9).forEach(voter -> voter.overrideHandler(request -> {}, MembershipMessage.POLL));
         removed.forEach(MembershipRouter::resume);
         cluster.advanceTime(800);
-        cluster.healPartition();
+        cluster.getRouters(2, 9).forEach(MembershipRouter::restoreHandler);
 
         cluster.waitUntil(reader.getMembership()::isReadable, 5000);
-        assertThat(reader.getMembership().getTable().size()).isEqualTo(11);
+        assertThat(reader.getMembership().getTable().size()).isEqualTo(9);
     }
 
     @Test

@@ -57,12 +57,27 @@ class CallDeadlineTest {
         ReplicaGroups groups = reader.getNode().getReplicas(service.address().getKey());
         network.resolveContacts(groups.getWitnesses()).forEach(witness -> witness.setPaused(true));
 
+        long baselineMillis = measureLookupMillis(network, reader, service, () -> {});
+        assertThat(2 * baselineMillis)
+                .as("two complete lookups exceed the timeout")
+                .isGreaterThan(OPERATION_TIMEOUT_MILLIS);
+
+        long steppedMillis = measureLookupMillis(network, reader, service, () -> reader.stepClock(-50_000));
+        assertThat(steppedMillis).isLessThan(OPERATION_TIMEOUT_MILLIS);
+    }
+
+    /** Returns the virtual duration of a successful lookup, during which {@code fault} runs at 100 ms. */
+    private static long measureLookupMillis(
+            SimulatedNetwork network, SimulatedRouter reader, ServiceIdentity service, Runnable fault) {
         List<OperationResult> results = new ArrayList<>();
         reader.getClient().lookup(service.address(), results::add);
         network.advanceTime(100);
-        reader.stepClock(-50_000);
-        network.advanceTime(OPERATION_TIMEOUT_MILLIS);
-
+        fault.run();
+        long elapsedMillis = 100;
+        for (; results.isEmpty() && elapsedMillis < OPERATION_TIMEOUT_MILLIS; elapsedMillis += 100) {
+            network.advanceTime(100);
+        }
         assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
+        return elapsedMillis;
     }
 }
