@@ -3,6 +3,7 @@ package net.redwater.netdb.core.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
@@ -151,8 +152,9 @@ public final class RouterNode {
         }
         membership.start();
         floodfillServer.start(isFirstStart);
-        floodfillServer.findLatestPublishTimeMillis().ifPresent(clock::recordStoredTime);
-        if (!isFirstStart && floodfillServer.findLatestPublishTimeMillis().isEmpty()) {
+        OptionalLong storedTimeMillis = floodfillServer.findLatestPublishTimeMillis();
+        storedTimeMillis.ifPresent(clock::recordStoredTime);
+        if (!isFirstStart && storedTimeMillis.isEmpty()) {
             membership.reportRecordLoss();
         }
         presence.start();
