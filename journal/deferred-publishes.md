@@ -16,8 +16,17 @@ A window of 4 per router lets retried publishes keep every queue above the delay
 | Publishes paced by the pressure, polled at a fixed interval | 751 to 941 | 6 to 178 |
 | **First and early publishes back off while the pressure is 0.5 or more** | 1,167 | 3 |
 
-We infer that fixed polls let all routers of a core use the same gap. A threshold of 0.1 gave 1,261 a second, with 12 publish violations.
-The result has not been measured on real sockets.
+All rows use seed 5, on which the constants were chosen. They observe 25 to 60 s after the surge, so the counts of runs that never recover are not comparable.
+Most paced runs also had the third option. We infer that fixed polls let all routers of a core use the same gap. A threshold of 0.1 gave 1,261 a second, with 12 publish violations.
+The result has not been measured on real sockets. On two seeds that were not used for tuning, with 25 s after the surge and all changes since `7b8dd2c8`:
+
+| Seeds 11; 12 | `7b8dd2c8` | With deferral |
+|---|---|---|
+| Lookups/s in the surge | 371; 364 | 1,089; 1,087 |
+| Median success in the surge | 2.3; 2.3 s | 2.0; 2.0 s, above the target of 1.5 |
+| Failed publishes in the surge | 2,586; 3,512 | 5,498; 5,569 |
+| Failed lookups after it | 3,671; 5,657 | 2; 1 |
+| Failed publishes after it | 2,595; 4,695 | 1,168; 914 |
 
 ## Relays with thin uplinks
 
@@ -34,7 +43,7 @@ The result has not been measured on real sockets.
 
 B without A failed 14 of 300 seeds. Rarer rebuilds delayed the bypass of full first hops, and were dropped, although a surge still causes
 hundreds of refused builds a second, against O4. B now also charges the share's reservation. We kept the rank of stores in the hope that it
-would fix seed 222, where 13 publishes fall below the goodput floor. It did not.
+would fix seed 222, where 13 publishes fall below the goodput floor. It did not. The shipped combination is thus none of the rows.
 
 ## Other causes
 
@@ -42,4 +51,4 @@ would fix seed 222, where 13 publishes fall below the goodput floor. It did not.
 |---|---|---|
 | 4 `SMALL_STORES` seeds | The price overtook each solution, or a solution waited for an unpaid attempt and its backoff. | The margin doubles, and a solution is sent at once. |
 | One lookup of the Sybil matrix | Sybils' refusals ended a request before most seniors were asked, which looked like a saturated key. | Refusals of juniors alone are no such sign. Proxy queries fell from 0.059 per lookup to 0. |
-| Seeds 1039, 202635, 203243, 205263 | A restarted router took the correction of its own clock for a step of the network. | It inherits only a step from before its start. |
+| Seeds 1039, 202635, 203243, 205263 | A restarted router took the correction of its own clock for a step of the network. | It inherits only a step from before its start. Twelve other seeds of that pattern still fail. |
