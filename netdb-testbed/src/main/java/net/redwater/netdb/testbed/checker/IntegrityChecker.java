@@ -52,7 +52,7 @@ final class IntegrityChecker {
         Operation publish = key.getPublishes(lookup.version()).stream()
                 .filter(candidate -> hasSameContent(lookup, candidate))
                 .findFirst()
-                .orElseGet(() -> key.findPublish(lookup.version()));
+                .orElseGet(() -> findConflictingPublish(lookup, key));
         String problem = findProblem(lookup, key, publish);
         if (problem == null) {
             newestAnswers.put(lookup.key(), lookup);
@@ -71,6 +71,17 @@ final class IntegrityChecker {
                         ? key.findNewestSave(previous.endMicros())
                         : key.findPublish(previous.version()))
                 .filter(Objects::nonNull);
+    }
+
+    /** Returns a publish of the version of {@code lookup}, unless a failed one may have signed that version again after a disk loss. */
+    private @Nullable Operation findConflictingPublish(Operation lookup, KeyHistory key) {
+        Operation publish = key.findPublish(lookup.version());
+        boolean mayBeTied = publish != null
+                && key.streamPublishes()
+                        .anyMatch(later -> truth.getRouter(later.routerIndex())
+                                        .losesDisk(publish.startMicros(), later.startMicros())
+                                && mayHaveSignedAgain(later, lookup, key));
+        return mayBeTied ? null : publish;
     }
 
     private @Nullable String findProblem(Operation lookup, KeyHistory key, @Nullable Operation publish) {

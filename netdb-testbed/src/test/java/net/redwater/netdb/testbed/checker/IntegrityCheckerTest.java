@@ -8,6 +8,8 @@ import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IntegrityCheckerTest {
     private final SyntheticRun run = new SyntheticRun();
@@ -108,6 +110,17 @@ class IntegrityCheckerTest {
         run.addFailedPublish(15, newVersion + 5000);
         addLookupOfUnknownVersion(newVersion + 5001, newVersion + 5000);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ROLLBACK, -500, 0", "ROLLBACK, -499, 1", "CRASHED, -500, 1"})
+    void acceptsASecondSignatureWithARecordedVersionOnlyAfterADiskLoss(
+            FaultInterval.Kind publisherFault, long bodyVersionOffset, int expectedViolationCount) {
+        run.addFailedPublish(11, newVersion + 1);
+        run.addFault(publisherFault, 12, 14, SyntheticRun.PUBLISHER);
+        run.addFailedPublish(15, newVersion - 500);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion + bodyVersionOffset);
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
     }
 
     private void addLookupOfUnknownVersion(long version, long bodyVersion) {
