@@ -209,3 +209,24 @@ The simulator, with seed 1. No lookup of 383,000 failed in either run.
 |---|---|
 | `clocks-paused`; `clocks-cut-off`; `clocks-disputed`; `clocks-with-reader` | 161; 155; 159; 157 |
 | `rollbacks`; `retired-key`; `stolen-keys`; `private-services` | 159; 244; 253; 166 |
+
+## The fourth review
+
+A model that had written none of these changes read them on `67ddb3b`. The verdicts come from the code alone, without runs.
+
+| Change | Verdict |
+|---|---|
+| A future-dated version excuses failures until a newer save (`96872b6`) | Forced. It excuses no answer, and no `REJECTED`. It does not check that a failed publish reached a replica. |
+| Overlapping crashes are no restart (`fb495e2`) | Forced by R7. It narrows the excuse for wrong answers after a rollback. |
+| Snapshots of paused floodfills (`67ddb3b`) | Right. It can excuse an answer after data loss, but only by a replica's real content. It has no test. |
+| Impaired hosts observe rollbacks (`597e274`) | Only stricter. |
+| A cut-off replica cannot verify a corrected clock (`3930117`) | Forced by the quorum for clocks. It excuses only failed calls, and ends with the partition. |
+| Obsolete delegated versions (`9cd7db4`) | No wrong answer found. `RecordStore.isMissing` still compares stamps alone, so a store or a flood does not replace the obsolete version; reconciliation does. |
+| A retained record after a confirmed read (`f99737e`) | Sound: it is the reader's highest version, and the quorum has shown no newer one. |
+| Disk gaps by the scheduled tables (`0d38987`) | The gaps cover the same ranges as before. |
+| Reconciliation after a removal and a disk loss (`17e43a4`) | No wrong answer found: the replica starts as any other with a lost disk. Every restarted volunteer now has a replica. |
+| Stated clock steps (`9995bf5`) | No wrong answer found. Older disks open, since the row is of a new kind. That row uses the wire encoding of `PeerTime`, which is therefore a stored format too. |
+
+Seed 69668 was the checker's error. A publisher restarted from an old disk, was shown a higher version, signed again, and failed. Its second
+version equaled that of a publish which the crash had abandoned, and the checker compared the content with that publish alone. It now
+accepts such a tie, only across a disk loss of the publisher. The reviewer wrote that correction, so it has had no review.
