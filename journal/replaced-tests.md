@@ -229,4 +229,11 @@ A model that had written none of these changes read them on `67ddb3b`. The verdi
 
 Seed 69668 was the checker's error. A publisher restarted from an old disk, was shown a higher version, signed again, and failed. Its second
 version equaled that of a publish which the crash had abandoned, and the checker compared the content with that publish alone. It now
-accepts such a tie, only across a disk loss of the publisher. The reviewer wrote that correction, so it has had no review.
+accepts such a tie, only across a disk loss of the publisher. That model wrote the correction, so another one reviewed it.
+
+**Verdict: the checker was wrong.** In the trace, router 2 signs version …546 and crashes 0.7 s later, before any reader sees it. With its old disk it signs
+…471, is shown …513, and continues at 513 + 1 + 32 = …546. All three reported lookups return the body of that second call, so the owner published it.
+
+The correction was too wide in one respect: a disk loss of any router that publishes the key excused the tie. It must now be the router of
+the recorded publish. `IntegrityCheckerTest` shows that another body, another router, a crash without a disk loss, and a version below one that
+the reader has accepted are still reported.

@@ -73,12 +73,13 @@ final class IntegrityChecker {
                 .filter(Objects::nonNull);
     }
 
-    /** Returns a publish of the version of {@code lookup}, unless a failed one may have signed that version again after a disk loss. */
+    /** Returns a publish of the version of {@code lookup}, unless its router may have signed that version again after a disk loss. */
     private @Nullable Operation findConflictingPublish(Operation lookup, KeyHistory key) {
         Operation publish = key.findPublish(lookup.version());
         boolean mayBeTied = publish != null
                 && key.streamPublishes()
-                        .anyMatch(later -> truth.getRouter(later.routerIndex())
+                        .anyMatch(later -> later.routerIndex() == publish.routerIndex()
+                                && truth.getRouter(later.routerIndex())
                                         .losesDisk(publish.startMicros(), later.startMicros())
                                 && mayHaveSignedAgain(later, lookup, key));
         return mayBeTied ? null : publish;

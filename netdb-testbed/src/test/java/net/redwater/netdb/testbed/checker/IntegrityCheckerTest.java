@@ -123,6 +123,26 @@ class IntegrityCheckerTest {
         assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
     }
 
+    @Test
+    void rejectsASecondSignatureOfARecordedVersionAfterTheDiskLossOfAnotherRouter() {
+        run.addFailedPublish(11, newVersion + 1);
+        run.addFault(FaultInterval.Kind.ROLLBACK, 12, 14, SyntheticRun.READER);
+        run.addFailedPublish(15, newVersion - 500, SyntheticRun.READER);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(1);
+    }
+
+    @Test
+    void rejectsASecondSignatureBelowAVersionThatTheReaderHasAccepted() {
+        run.addFailedPublish(11, newVersion + 1);
+        run.addFailedPublish(11.5, newVersion + 2);
+        run.addLookup(12, createFound(newVersion + 2, true));
+        run.addFault(FaultInterval.Kind.ROLLBACK, 12, 14, SyntheticRun.PUBLISHER);
+        run.addFailedPublish(15, newVersion - 500);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(1);
+    }
+
     private void addLookupOfUnknownVersion(long version, long bodyVersion) {
         run.addLookup(
                 20,

@@ -105,13 +105,17 @@ final class SyntheticRun {
 
     /** Records a publish of {@code version} that fails at once. */
     void addFailedPublish(double second, long version) {
-        getRecorderAt(second, PUBLISHER)
+        addFailedPublish(second, version, PUBLISHER);
+    }
+
+    void addFailedPublish(double second, long version, int routerIndex) {
+        getRecorderAt(second, routerIndex)
                 .recordPublish(
                         SyntheticRecords.KEY,
                         toMicros(second),
                         SyntheticRecords.createBody(version),
                         (versionListener, callback) -> versionListener.accept(version));
-        getRecorderAt(second, PUBLISHER).recordStop();
+        getRecorderAt(second, routerIndex).recordStop();
     }
 
     void addPublish(double second, OperationResult result) {
