@@ -18,6 +18,8 @@ import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Observes in the recorded history that the driver applies each kind of event. */
 class ScenarioDriverTest {
@@ -62,10 +64,16 @@ class ScenarioDriverTest {
                 .isZero();
     }
 
-    @Test
-    void oldDiskHasTheRecordsOfItsBackupTime() {
-        RunResult result = simulateEvents(
-                "at='18s', duration='1s', kind='crash', role='floodfill', count=1, closest_to=1, disk='old', backup_at='12s'");
+    @ParameterizedTest(name = "restarts into a pause: {0}")
+    @ValueSource(booleans = {false, true})
+    void oldDiskHasTheRecordsOfItsBackupTime(boolean paused) {
+        String target = "role='floodfill', count=1, closest_to=1";
+        String crash = "at='18s', duration='1s', kind='crash', disk='old', backup_at='12s', " + target;
+        RunResult result = paused
+                ? simulateEvents(crash, "at='18s', duration='5s', kind='pause', " + target)
+                : simulateEvents(crash);
+        assertThat(result.plan().getFaults().stream().map(Fault::routerIndex).distinct())
+                .hasSize(1);
         long restartMicros = result.measuredStartMicros() + 19_000_000;
         List<Long> restoredVersions = new ArrayList<>();
         result.history()
