@@ -13,6 +13,7 @@ each decision; [docs](../docs) has the current ones.
 - [A late publish does not close a gap](readiness-by-version.md)
 - [What random scenarios and a cold start found in the catch-up](catch-up-failures.md)
 - [Recovery after many floodfills lose their disks](erased-floodfills.md)
+- [Polls while the roster changes](polls-during-changes.md)
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
 - [The last relay asks the fastest quorum](fastest-quorum.md)
 - [One ephemeral key per tunnel, and smaller requests](query-sessions.md)

@@ -31,10 +31,4 @@ Each change has a directed test. Those of the first four rows and of 103523 were
 
 The 625 retired-key seeds from 80,000 to 99,999 had 16 failures before and none after; the changes were made on some of them. That run went
 on by mistake to about seed 155,000, because `--count` counts only the scenarios of `--pattern`. So this pattern's seeds below 160,000 are no longer
-unseen. Three of those 1,700 failed, and are **open**:
-
-| Seed | Failure |
-|---|---|
-| 114218 | Promise 3. Erased floodfills got no table while many founders were paused. They reconcile among the founders then, and the running holder was none. |
-| 153066 | Promise 3; not traced. |
-| 120618 | One lookup; not traced. |
+unseen. Three of those 1,700 failed; [polls-during-changes.md](polls-during-changes.md) has their causes.

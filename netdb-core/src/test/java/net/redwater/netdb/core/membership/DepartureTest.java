@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,28 @@ class DepartureTest {
         cluster.advanceTime(110_000);
 
         cluster.waitForAgreement(12, 0);
+    }
+
+    @Test
+    void floodfillsThatReturnJustBeforeTheirRemovalLearnOfEachOthersRemovalWithTheirOwn() {
+        // A run with the same seed gives the time of the removal.
+        MembershipCluster reference = MembershipCluster.start(14, 0);
+        reference.getRouters(11, 14).forEach(MembershipRouter::crash);
+        reference.waitUntil(() -> reference.getRouter(0).getFloodfills().size() < 14, 105_000);
+        MembershipCluster cluster = MembershipCluster.start(14, 0);
+        List<MembershipRouter> removed = cluster.getRouters(11, 14);
+        removed.forEach(MembershipRouter::crash);
+        cluster.advanceTime(SlotSchedule.roundDownToSlot(reference.getWallMillis()) - 1000 - cluster.getWallMillis());
+
+        removed.forEach(router -> router.start(Membership::recordRestart));
+        cluster.advanceTime(1000);
+        assertThat(removed).allMatch(router -> router.getMembership().isReady() && router.findEntry(router) != null);
+
+        cluster.advanceTime(SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS + 1000);
+        assertThat(removed)
+                .allSatisfy(router -> assertThat(router.getFloodfills())
+                        .hasSizeLessThan(13)
+                        .isEqualTo(cluster.getRouter(0).getFloodfills()));
     }
 
     private static void assertTableSizeThroughout(MembershipCluster cluster, long durationMillis, int expectedSize) {

@@ -4,6 +4,7 @@ import static net.redwater.netdb.core.membership.MembershipCluster.ESTABLISHMENT
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -13,6 +14,40 @@ class JoinTest {
 
     private final MembershipCluster cluster = MembershipCluster.start(8, 3);
     private final MembershipRouter observer = cluster.getRouter(8);
+
+    @Test
+    void candidateLearnsOfItsListingWithoutWaitingForSilentFloodfills() {
+        MembershipCluster cluster = MembershipCluster.start(12, 6);
+        List<MembershipRouter> candidates = cluster.getRouters(12, 18);
+        candidates.forEach(MembershipRouter::optIn);
+        cluster.advanceTime(MembershipCluster.PROBATION_MILLIS - SlotSchedule.LISTING_LEAD_MILLIS - 5000);
+        cluster.getRouters(10, 12).forEach(MembershipRouter::crash);
+        cluster.waitUntil(
+                () -> cluster.getRouter(0).getMembership().getWriteTables().size() > 1, 20_000);
+
+        cluster.advanceTime(3500);
+
+        assertThat(candidates)
+                .allMatch(candidate -> candidate.getMembership().getWriteTables().stream()
+                        .anyMatch(
+                                table -> table.contains(candidate.getIdentity().key())));
+    }
+
+    @Test
+    void lastRelayLearnsOfAnUnknownTargetWithoutWaitingForSilentFloodfills() {
+        MembershipCluster cluster = MembershipCluster.start(12, 10);
+        cluster.getRouters(10, 12).forEach(MembershipRouter::crash);
+        List<Floodfill> listed = cluster.createUnreachableFloodfills(1);
+        long activationMillis = cluster.getWallMillis() + 60_000;
+        cluster.getRouters(0, 10).forEach(router -> router.getMembership().importFloodfills(listed, activationMillis));
+        Predicate<MembershipRouter> resolvesTarget = relay ->
+                relay.getMembership().resolveRelayedTarget(listed.get(0).getPosition()) != null;
+
+        assertThat(cluster.getRouters(12, 22)).noneMatch(resolvesTarget);
+        cluster.advanceTime(1000);
+
+        assertThat(cluster.getRouters(12, 22)).allMatch(resolvesTarget);
+    }
 
     @Test
     void candidateIsInNoTableUntilItsProbationEnds() {

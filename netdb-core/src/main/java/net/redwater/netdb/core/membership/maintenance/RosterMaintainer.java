@@ -151,10 +151,11 @@ public final class RosterMaintainer {
     /**
      * Returns the part of a poll's result to adopt. A floodfill with a fresh roster follows the majority only where two
      * polls in a row disagree with it: a single difference is usually a change that the clocks put in another slot.
+     * One that returns from a silence has not probed the members that are removed with it, and adopts every change.
      */
     public RosterDelta filterPollResult(RosterDelta delta) {
         Set<RosterDelta.Change> repeatedChanges = previousPollChanges;
-        boolean fresh = local.isFresh();
+        boolean fresh = local.isFresh() && !local.isRemovalPossible();
         PartitionRecovery recovery = partitionRecovery;
         previousPollChanges = fresh ? new HashSet<>(delta.changes()) : Set.of();
         return new RosterDelta(delta.changes().stream()
@@ -280,7 +281,7 @@ public final class RosterMaintainer {
         candidates.reviewCandidates(local.getRoster(), slotMillis);
         if (enrollment.isListingDue(slotMillis)) {
             // Publishers need this candidate's acknowledgments from its listing on, of which only a poll tells it.
-            context.schedule(2 * TICK_INTERVAL_MILLIS, refresher::refreshNow);
+            context.schedule(2 * TICK_INTERVAL_MILLIS, refresher::refreshWidely);
         }
         if (partitionRecovery != null && slotMillis % LOST_SIDE_POLL_INTERVAL_MILLIS == 0) {
             partitionRecovery.pollLargerSide(local, delta -> {

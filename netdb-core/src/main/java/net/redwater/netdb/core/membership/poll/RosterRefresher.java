@@ -95,6 +95,13 @@ public final class RosterRefresher {
         }
     }
 
+    /** Polls at once for a change to this router's own entry, which a narrow poll cannot decide. */
+    public void refreshWidely() {
+        if (poll == null || poll.cancelIfWaiting()) {
+            pollWidely();
+        }
+    }
+
     /** Polls ahead of time to find out whether this router is isolated, if the redundancy budget allows it (O1). */
     public void checkConnectivity() {
         if (poll == null
@@ -105,14 +112,17 @@ public final class RosterRefresher {
         }
     }
 
-    /** Polls ahead of time because another router knows of a change, if the redundancy budget allows it (O1). */
+    /**
+     * Polls ahead of time because another router knows of a change, if the redundancy budget allows it (O1). That router's
+     * operation waits for the result, and a narrow poll takes a timeout if one peer is silent.
+     */
     public void checkForChanges() {
         if (poll == null
                 && state == State.CONNECTED
                 && context.getMonotonicMillis() >= nextEarlyPollMillis
-                && context.budget().tryAcquire(2 * NARROW_PEER_COUNT)) {
+                && context.budget().tryAcquire(2 * WIDE_PEER_COUNT)) {
             nextEarlyPollMillis = context.getMonotonicMillis() + MIN_EARLY_POLL_INTERVAL_MILLIS;
-            startAttempt();
+            pollWidely();
         }
     }
 

@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.roster.Digest;
+import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
@@ -93,8 +95,8 @@ final class VoteTally {
             } else if (2 * voteCount > voterCount) {
                 return new Outcome(cache.getDelta(base, roster), 0, true);
             } else {
-                cache.getDelta(base, roster)
-                        .changes()
+                cache.getDelta(base, roster).changes().stream()
+                        .flatMap(this::streamImpliedChanges)
                         .forEach(change -> supportCounts.merge(change, voteCount, Integer::sum));
             }
         }
@@ -122,6 +124,14 @@ final class VoteTally {
                     : 0;
         }
         return opponentCount >= 2 && 5 * opponentCount >= getVoters().size();
+    }
+
+    /** An entry gets other times only after its removal. The removal comes first, so that an accepted listing overrides it. */
+    private Stream<RosterDelta.Change> streamImpliedChanges(RosterDelta.Change change) {
+        Member previous = base.findMember(change.position());
+        return previous == null || change.member() == null || previous.hasSameTimes(change.member())
+                ? Stream.of(change)
+                : Stream.of(RosterDelta.Change.createRemoval(change.position()), change);
     }
 
     private static Outcome decideChanges(
