@@ -46,6 +46,18 @@ A conditional version does not close a replica's gap, since it proves nothing ab
 the clock would, but replicas that restarted empty would then vouch for a record that they have lost. So a host's key stays unavailable
 until the gap closes by itself, or until a publish with `--widen-readers`, which needs no lookup.
 
+At first those replicas still acknowledged the conditional version. With all replicas of a key crashed for 200 s, a renewal was a confirmed `SAVED`, while
+no lookup could succeed until the gap's end, up to 13 minutes later. The host also took that save for knowledge of the newest record, although none of
+those replicas had seen the earlier saves. Now a replica with a gap treats a conditional version like a delegated one: it stores it, and refuses to confirm it.
+The renewal is `UNAVAILABLE`, and is retried. `CatchUpTest.renewalIsNotSavedWhileSuccessorsWithoutASourceWouldNotServeIt` fails without that.
+
+| Option | Result |
+|---|---|
+| Let the conditional version close the gap | Rejected: the unreachable replicas may hold a narrower list of readers (S6). |
+| The publisher reports every conditional save as `UNAVAILABLE` | Rejected: a lookup that takes 3 s says nothing about gaps. |
+| Refuse every version that does not close the gap | Rejected: for a clock skew after a gap opens, the master key's publishes would need a catch-up. |
+| Refuse a version below its own publish time (chosen) | No change of the format. It misses a master key that continues in the delegations' range, as after a withdrawal. By the code, that key's conditional version also closes a gap. Only a flag in the header would show it. |
+
 ## Comparing lists
 
 A host must test its clients against a record of another delegation, whose host slot it cannot open.

@@ -107,6 +107,15 @@ final class CatchUpRules {
     }
 
     /**
+     * Returns whether a replica with a gap may acknowledge the version of {@code header}, because its clock has placed it above
+     * the saves that the replica may lack. A delegated version may be retired, and a conditional one, which is behind its own
+     * publish time, may be below a change of readers (R16).
+     */
+    static boolean mayAcknowledgeInGap(RecordHeader header) {
+        return header.delegation() == null && header.version() >= header.publishTimeMillis();
+    }
+
+    /**
      * Returns whether a disk must catch up whatever its peers remember. Every peer that is reachable may have lost its disk too,
      * so only the host can tell a founder's new disk from an erased one.
      *

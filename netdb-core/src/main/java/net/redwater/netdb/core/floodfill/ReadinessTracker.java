@@ -129,17 +129,17 @@ final class ReadinessTracker {
     }
 
     /**
-     * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A delegated record must wait
-     * for the catch-up, which may show that its key is retired. Before a gap for a new table starts, the old table shows that.
+     * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A delegated or conditional
+     * version must wait for the catch-up, which may show a higher one. Before a gap for a new table starts, the old table shows that.
      */
     boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
         KeyRegion key = KeyRegion.of(routingKey);
-        boolean isDelegated = record.getHeader().delegation() != null;
-        boolean isAdmitted = !isDelegated || isDiskUsable();
+        boolean needsCatchUp = !CatchUpRules.mayAcknowledgeInGap(record.getHeader());
+        boolean isAdmitted = !needsCatchUp || isDiskUsable();
         for (Gap gap : state.gaps) {
             if (gap.region().intersects(key)) {
                 catchUp.recordPublish(routingKey);
-                if (isDelegated
+                if (needsCatchUp
                         && gap.startMillis() <= getMinGapStartMillis()
                         && !catchUp.isKeyRecovered(gap, routingKey, record)) {
                     isAdmitted = false;

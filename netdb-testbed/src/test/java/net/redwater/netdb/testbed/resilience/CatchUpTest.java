@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -153,6 +155,26 @@ class CatchUpTest {
         assertUnavailableFor(200_000);
         ServiceRecord body = network.createRecord();
         assertSaved(publisher, service, body);
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void renewalIsNotSavedWhileSuccessorsWithoutASourceWouldNotServeIt() {
+        startNetwork(40);
+        ServiceRecord body = network.createRecord();
+        Supplier<OperationResult> renewal = () -> network.awaitResult(callback ->
+                publisher.getPublisher(service).publishService(body, ReaderPolicy.KEEP_RESTRICTION, callback));
+        assertThat(renewal.get()).isInstanceOf(OperationResult.Saved.class);
+        List<SimulatedRouter> replicas = getReplicas();
+        replicas.forEach(SimulatedRouter::crash);
+        assertUnavailableFor(200_000);
+
+        assertThat(renewal.get()).isInstanceOf(OperationResult.Unavailable.class);
+        assertUnavailableFor(10_000);
+
+        replicas.forEach(SimulatedRouter::start);
+        network.advanceTime(10_000);
+        assertThat(renewal.get()).isInstanceOf(OperationResult.Saved.class);
         assertFound(reader, service, body);
     }
 
