@@ -117,8 +117,7 @@ final class AttestationCollector {
     }
 
     private byte[] createPayload(Contact replica) {
-        return new AttestQuery(challenge, key.getNewestStamp(), key.schedule.getUnreportedLookupCount(replica))
-                .encode();
+        return new AttestQuery(challenge, key.getKnownStamp(), key.schedule.getUnreportedLookupCount(replica)).encode();
     }
 
     /** Returns the replicas whose replies have counted toward the rules, whether they are valid or not. */
@@ -152,6 +151,10 @@ final class AttestationCollector {
                 context.parseRecord(key.routingKey, reply.attachment()).ifPresent(key::addRecord);
             }
         }
+        // A lower record may have replaced the obsolete one that backed an attestation of the first round.
+        attestations
+                .values()
+                .removeIf(attestation -> !key.isBacked(attestation.answer().stamp()));
         for (Response.Reply reply : response.replies()) {
             parseValidReply(reply).ifPresent(validReply -> {
                 attestations.put(reply.floodfill(), validReply.attestation());
@@ -166,7 +169,7 @@ final class AttestationCollector {
         try {
             AttestReply parsed = AttestReply.decode(reply.payload());
             Attestation attestation = parsed.attestation();
-            boolean valid = !attestation.answer().stamp().isNewerThan(key.getNewestStamp())
+            boolean valid = key.isBacked(attestation.answer().stamp())
                     && attestation
                             .computeSignerKey(crypto)
                             .equals(reply.floodfill().routerKey())

@@ -46,7 +46,7 @@ final class KeyBatcher {
 
     KeyBatcher(ProxyContext context, RoutingKey routingKey) {
         this.context = context;
-        key = new ProxiedKey(routingKey);
+        key = new ProxiedKey(context, routingKey);
         closestGroup = new ClosestGroupHealth(context.environment().random());
     }
 

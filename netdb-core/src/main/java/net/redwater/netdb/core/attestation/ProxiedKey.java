@@ -9,24 +9,50 @@ import org.jspecify.annotations.Nullable;
 final class ProxiedKey {
     final RoutingKey routingKey;
     final ReplicaSchedule schedule = new ReplicaSchedule();
+    private final ProxyContext context;
     private @Nullable SignedRecord newestRecord;
 
-    ProxiedKey(RoutingKey routingKey) {
+    ProxiedKey(ProxyContext context, RoutingKey routingKey) {
+        this.context = context;
         this.routingKey = routingKey;
     }
 
-    VersionStamp getNewestStamp() {
-        return newestRecord == null ? VersionStamp.NONE : newestRecord.getStamp();
+    /** Returns the stamp above which replicas should attach their record. The master key may continue below an obsolete one (R2). */
+    VersionStamp getKnownStamp() {
+        return newestRecord == null || isObsolete(newestRecord) ? VersionStamp.NONE : newestRecord.getStamp();
+    }
+
+    /** Returns whether a client counts an attestation of {@code stamp} with the newest record (R1). */
+    boolean isBacked(VersionStamp stamp) {
+        return !stamp.isNewerThan(getKnownStamp()) || (newestRecord != null && stamp.equals(newestRecord.getStamp()));
     }
 
     /** Returns the encoding of the newest record, or no bytes if it is not newer than {@code knownStamp}. */
     byte[] getRecordBytes(VersionStamp knownStamp) {
-        return newestRecord != null && getNewestStamp().isNewerThan(knownStamp) ? newestRecord.getBytes() : new byte[0];
+        return newestRecord != null && newestRecord.getStamp().isNewerThan(knownStamp)
+                ? newestRecord.getBytes()
+                : new byte[0];
     }
 
     void addRecord(SignedRecord record) {
-        if (record.getStamp().isNewerThan(getNewestStamp())) {
+        if (newestRecord == null
+                || isRetainedLonger(record, newestRecord)
+                || (record.getStamp().isNewerThan(newestRecord.getStamp())
+                        && !isRetainedLonger(newestRecord, record))) {
             newestRecord = record;
         }
+    }
+
+    /** Returns whether the replicas keep {@code record} while they may have deleted {@code other}, whichever is higher. */
+    private boolean isRetainedLonger(SignedRecord record, SignedRecord other) {
+        return isObsolete(other) && context.network().parameters().isRetained(record.getHeader(), getWallMillis());
+    }
+
+    private boolean isObsolete(SignedRecord record) {
+        return context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), getWallMillis());
+    }
+
+    private long getWallMillis() {
+        return context.environment().clock().getWallTimeMillis();
     }
 }

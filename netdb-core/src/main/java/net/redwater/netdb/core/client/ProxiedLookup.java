@@ -176,6 +176,14 @@ final class ProxiedLookup {
         if (ProxySelector.isRouteOutdated(route, referral.proxyCount())) {
             route = route.withoutProxies();
         }
+        // A proxy leaves out a record below the known one, and the master key may continue below an obsolete version
+        // (R2).
+        SignedRecord record = route.record();
+        long nowMillis = context.environment().clock().getWallTimeMillis();
+        if (record != null
+                && context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), nowMillis)) {
+            route = new HotKeys.Route(route.proxies(), route.proxyCount(), route.windowMillis(), null);
+        }
         return tally.getNewestStamp().isNewerThan(route.getKnownStamp())
                 ? new HotKeys.Route(route.proxies(), route.proxyCount(), route.windowMillis(), tally.getNewestRecord())
                 : route;

@@ -40,7 +40,8 @@ final class WriteTally {
     private final SignedRecord record;
     private final ReplicaReplies replies;
     private final BooleanSupplier latestPublish;
-    private boolean newerRecordProven;
+    /** The highest version that a replica has shown, or {@code record}. */
+    private SignedRecord provenRecord;
 
     /** {@code latestPublish} tells whether the publisher has signed no later version than {@code record}. */
     WriteTally(
@@ -54,6 +55,7 @@ final class WriteTally {
         this.record = record;
         this.replies = replies;
         this.latestPublish = latestPublish;
+        provenRecord = record;
     }
 
     List<Quorum> getConfirmedQuorums() {
@@ -107,9 +109,9 @@ final class WriteTally {
 
     private boolean hasConfirmedPromptly(Contact replica) {
         // A replica that holds this publisher's next version has made this one obsolete, which is as good. Only
-        // the record shows that it is not that of a newer delegation.
+        // the record shows that it is not that of a newer delegation, nor an expired one, which readers do not find.
         return (replies.findReply(replica) instanceof DirectoryReply.Stored
-                        || (claimsNewerVersion(replica) && newerRecordProven && !latestPublish.getAsBoolean()))
+                        || (claimsNewerVersion(replica) && isLiveRecordProven() && !latestPublish.getAsBoolean()))
                 && context.getMonotonicMillis() - replies.getAttemptStartMillis(replica) <= StoreQuery.ATTEMPT_MILLIS;
     }
 
@@ -132,8 +134,14 @@ final class WriteTally {
                 replies.recordInvalidAttachment(reply.floodfill(), exception.getReason());
             }
         }
-        newerRecordProven |= !newest.equals(record);
+        provenRecord = newest.getStamp().isNewerThan(provenRecord.getStamp()) ? newest : provenRecord;
         return newest.equals(record) ? null : newest;
+    }
+
+    private boolean isLiveRecordProven() {
+        return !provenRecord.equals(record)
+                && context.environment().clock().getWallTimeMillis()
+                        < provenRecord.getHeader().expiresAtMillis();
     }
 
     private List<Quorum> getClosestQuorums() {
