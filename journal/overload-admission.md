@@ -83,6 +83,10 @@ queries of another length is not filtered. The filter halves the rate of `BUSY`,
 
 Honest demand does not fall with the price, so a surge of updates would push it to the maximum for nothing. Early updates
 therefore offer at most 14 bits at first. Reconciliation carries no proof, so it stops taking new keys at 75% of the record store.
+
+That limit applied to the space price too. In seed 302043, 2 of 8 replicas had missed a key in stores that were 80% full, and a third crashed. The update needed one
+of the two, declined their 16 bits, and ended `BUSY` without any overload. A space price does not rise with the offers, so `BUSY` now says which price it asks, and the
+limit is for the load price alone. Paying any price once a store has a save would need no flag, but would also bid up the load price at the slowest replicas.
 Giving it extra room instead would only have moved the limit that an attacker fills. A catch-up remembers the keys that it left
 out in a Bloom filter, and answers for all others. Checking the room only before a fetch was not enough: 7 concurrent sessions
 filled the store to 100%.

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.directory.ProofOfWork;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.directory.StoreQuery.Delivery;
 import net.redwater.netdb.core.exchange.Request;
@@ -231,7 +232,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private void solveProofOfWork() {
         List<Quorum> quorums = tally.getConfirmedQuorums();
         int priceBits = 0;
-        for (int bits = 0; bits <= context.workBudget().getMaxBits(routingKey); bits++) {
+        for (int bits = 0; bits <= ProofOfWork.MAX_BITS; bits++) {
             int offeredBits = bits;
             if (getGroups().getMembers().stream().anyMatch(member -> getPriceBits(member) == offeredBits)) {
                 priceBits = offeredBits;
@@ -247,7 +248,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private int getPriceBits(Contact replica) {
         DirectoryReply reply = replies.findReply(replica);
         if (reply instanceof DirectoryReply.Busy busy && busy.priceBits() > 0) {
-            return busy.priceBits();
+            // Waiting lowers only a load price.
+            boolean isAccepted = busy.isSpacePrice()
+                    || busy.priceBits() <= context.workBudget().getMaxBits(routingKey);
+            return isAccepted ? busy.priceBits() : Integer.MAX_VALUE;
         }
         return reply instanceof DirectoryReply.Stored ? 0 : Integer.MAX_VALUE;
     }

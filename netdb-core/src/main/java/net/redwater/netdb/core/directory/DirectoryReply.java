@@ -18,7 +18,7 @@ public sealed interface DirectoryReply {
             DirectoryReply reply = switch (code) {
                 case Stored.CODE -> new Stored(reader.readBoolean());
                 case NotReady.CODE -> new NotReady();
-                case Busy.CODE -> new Busy(reader.readU16(), reader.readU8());
+                case Busy.CODE -> new Busy(reader.readU16(), reader.readU8(), reader.readBoolean());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
                 default -> Answer.read(code, reader);
             };
@@ -142,20 +142,26 @@ public sealed interface DirectoryReply {
         }
     }
 
-    /** The replica is overloaded or cannot write. {@code priceBits} is the {@link ProofOfWork} that a store needs, or 0. */
-    record Busy(int retryAfterMillis, int priceBits) implements DirectoryReply {
+    /**
+     * The replica is overloaded or cannot write.
+     *
+     * @param priceBits the {@link ProofOfWork} that a store needs, or 0
+     * @param isSpacePrice whether that is the price of a new key, which does not fall with the load
+     */
+    record Busy(int retryAfterMillis, int priceBits, boolean isSpacePrice) implements DirectoryReply {
         private static final int CODE = 5;
 
         public Busy(int retryAfterMillis) {
-            this(retryAfterMillis, 0);
+            this(retryAfterMillis, 0, false);
         }
 
         @Override
         public byte[] encode() {
-            return new ByteWriter(4)
+            return new ByteWriter(5)
                     .writeU8(CODE)
                     .writeU16(retryAfterMillis)
                     .writeU8(priceBits)
+                    .writeBoolean(isSpacePrice)
                     .toByteArray();
         }
     }

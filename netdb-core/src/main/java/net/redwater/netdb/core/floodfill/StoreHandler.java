@@ -264,6 +264,7 @@ final class StoreHandler implements RequestHandler {
 
     private void refuseAsBusy(Waiter waiter, int priceBits) {
         busyCounter.increment();
-        waiter.request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS, priceBits).encode());
+        boolean isSpacePrice = priceBits > 0 && priceBits == pricing.getSpacePriceBits(waiter.query.routingKey());
+        waiter.request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS, priceBits, isSpacePrice).encode());
     }
 }

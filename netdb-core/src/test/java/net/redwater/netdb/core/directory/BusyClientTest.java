@@ -122,7 +122,7 @@ class BusyClientTest {
                 int bits = ProofOfWork.countBits(fixture.records.crypto, StoreQuery.decode(request.getPayload()));
                 paidBits.add(bits);
                 if (bits < priceBits) {
-                    request.refuse(new DirectoryReply.Busy(2000, priceBits).encode());
+                    request.refuse(new DirectoryReply.Busy(2000, priceBits, false).encode());
                 } else {
                     router.server.handleRequest(request);
                 }
@@ -143,7 +143,7 @@ class BusyClientTest {
                 int paidBits = ProofOfWork.countBits(fixture.records.crypto, query);
                 if (paidBits < priceBits.getAndUpdate(bits -> Math.max(bits, paidBits + 1)) + 4) {
                     refusedQueries.add(request);
-                    request.refuse(new DirectoryReply.Busy(2000, priceBits.get()).encode());
+                    request.refuse(new DirectoryReply.Busy(2000, priceBits.get(), false).encode());
                 } else {
                     router.server.handleRequest(request);
                 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -282,6 +283,32 @@ class FloodfillTest {
         routers.subList(4, 8).forEach(DirectoryFixture.Router::restart);
         network.advanceTime(60_000);
         assertThat(routers.get(0).server.getRecords()).as("with 7 holders").hasSize(heldCount + 1);
+    }
+
+    @Test
+    void earlyUpdatePaysTheSpacePriceOfReplicasThatMissedTheKey() {
+        DirectoryFixture network = new DirectoryFixture(8);
+        Publisher publisher = network.clientRouter.createPublisher();
+        List<DirectoryFixture.Router> routers = network.getClosest();
+        for (int index = 0; index < DirectoryFixture.MAX_RECORD_COUNT * 80 / 100; index++) {
+            SignedRecord heldRecord = new TestRecords("held " + index).signAt(nowMillis);
+            routers.forEach(router -> putDurableRecord(network, router, heldRecord));
+        }
+        routers.subList(2, 8).forEach(DirectoryFixture.Router::restart);
+        routers.subList(0, 2).forEach(router -> router.host.crashProcess());
+        assertThat(network.<OperationResult>awaitResult(
+                        callback -> publisher.publish(TestRecords.createBody(1), callback)))
+                .isInstanceOf(OperationResult.Saved.class);
+        for (DirectoryFixture.Router router : routers.subList(2, 8)) {
+            router.handlerOverrides.put(RequestType.RECONCILE, request -> {});
+        }
+        network.advanceTime(5000);
+        routers.subList(0, 2).forEach(DirectoryFixture.Router::restart);
+        routers.get(2).host.crashProcess();
+
+        assertThat(network.<OperationResult>awaitResult(
+                        callback -> publisher.publish(TestRecords.createBody(2), callback)))
+                .isInstanceOf(OperationResult.Saved.class);
     }
 
     @Test
