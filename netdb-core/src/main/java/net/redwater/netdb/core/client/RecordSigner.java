@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import java.util.stream.LongStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.Identity;
@@ -39,6 +40,9 @@ final class RecordSigner {
     /** The highest version that the delegation of any observed record permits. */
     private long observedDelegationEnd;
 
+    /** The expiry of the newest record that the replicas have shown or saved. */
+    private long observedExpiryMillis;
+
     RecordSigner(Environment environment, NetworkParameters parameters, Identity owner, VersionMemory versionMemory) {
         this.environment = environment;
         this.parameters = parameters;
@@ -63,6 +67,9 @@ final class RecordSigner {
     void handleObservedRecord(SignedRecord record) {
         Delegation delegation = record.getHeader().delegation();
         observedDelegationEnd = Math.max(observedDelegationEnd, delegation == null ? 0 : delegation.getMaxVersion());
+        if (record.getHeader().version() >= knownVersion) {
+            observedExpiryMillis = record.getHeader().expiresAtMillis();
+        }
         knownVersion = Math.max(knownVersion, record.getHeader().version());
     }
 
@@ -113,9 +120,24 @@ final class RecordSigner {
         return environment.clock().getPublishTimeMillis() + clockOffsetMillis;
     }
 
+    /**
+     * A version that is dated before its predecessor would end that record's life early, even if its own publish fails. Only a
+     * predecessor that readers refuse as future-dated does not count.
+     */
+    private long choosePublishTimeMillis(long nowMillis) {
+        long lifetimeMillis =
+                parameters.getLifetimeMillis(owner.getLookupTarget().getRecordType());
+        return LongStream.of(
+                        observedExpiryMillis, versionSlot.getHighestVersion().liveUntilMillis())
+                .map(expiryMillis -> expiryMillis - lifetimeMillis)
+                .filter(publishTimeMillis -> publishTimeMillis <= nowMillis + parameters.maxClockSkewMillis())
+                .reduce(nowMillis, Math::max);
+    }
+
     private SignedRecord signVersion(byte[] body, long version, long nowMillis) {
         highestVersion = version;
-        SignedRecord record = SignedRecord.sign(environment.crypto(), parameters, owner, version, nowMillis, body);
+        SignedRecord record = SignedRecord.sign(
+                environment.crypto(), parameters, owner, version, choosePublishTimeMillis(nowMillis), body);
         // The publish need not wait for this write: if it is lost, the replicas show the higher version.
         versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
         return record;
