@@ -66,7 +66,7 @@ class RelayOverloadTest {
     }
 
     @Test
-    void relayWithAShortQueueRefusesBuildsButNoRequests() {
+    void relayWithAShortQueueAdmitsBuildsAndRequests() {
         Tunnel tunnel = network.createClientPool().getTunnels().get(0);
         network.relays.forEach(relay -> fillUplink(relay, 200));
         network.relays.forEach(relay -> relay.loadControl
@@ -78,6 +78,20 @@ class RelayOverloadTest {
 
         assertThat(network.awaitResponse(tunnel, network.createRequest()).replies())
                 .hasSize(1);
+        assertThat(servicePool.getTunnels()).isNotEmpty();
+        assertThat(network.relays).noneMatch(relay -> relay.host.getCounterValue("relay_builds_refused") > 0);
+    }
+
+    @Test
+    void fullRelayRefusesBuilds() {
+        network.createClientPool();
+        network.relays.forEach(relay -> fillUplink(relay));
+
+        TunnelPool servicePool = network.origin.manager.createPool(PoolKind.SERVICE);
+        servicePool.addDemand(() -> {});
+        network.scheduler.advanceTime(50);
+
+        assertThat(servicePool.getTunnels()).isEmpty();
         assertThat(network.relays).anyMatch(relay -> relay.host.getCounterValue("relay_builds_refused") > 0);
     }
 

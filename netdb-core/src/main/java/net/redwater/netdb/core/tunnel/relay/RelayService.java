@@ -28,9 +28,6 @@ public final class RelayService {
 
     private static final long SWEEP_INTERVAL_MILLIS = 30_000;
 
-    /** Builds are refused well before cells are, so that new tunnels and their stores leave room for existing ones. */
-    private static final double MAX_BUILD_PRESSURE = 0.25;
-
     /** Larger cells carry stores, whose responses are small. */
     private static final int MAX_LOOKUP_BODY_BYTES = 880;
 
@@ -96,7 +93,7 @@ public final class RelayService {
         }
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
         if (!tunnels.canAdmit(inbound.getPeer())
-                || exchange.getLoadControl().getShare(TrafficClass.RELAY).getPressure() >= MAX_BUILD_PRESSURE
+                || !createFlow(inbound.getPeer()).admitRequest(getRank(CellSizes.MAX_BODY_BYTES))
                 || !exchange.getLoadControl().admitRelayWork(BUILD_PRIORITY)) {
             refusedCounter.increment();
             inbound.refuseRequest();
@@ -141,15 +138,18 @@ public final class RelayService {
     }
 
     private boolean admitWork(boolean hasTime, Flow flow, int bodyBytes) {
-        // Stores cost more than lookups, but with a lower rank than the largest lookup a surge would starve them.
-        double sizeFraction = (double) Math.min(bodyBytes, MAX_LOOKUP_BODY_BYTES) / CellSizes.MAX_BODY_BYTES;
-        boolean admitted = hasTime && flow.admitRequest(Math.pow(sizeFraction, 4));
+        boolean admitted = hasTime && flow.admitRequest(getRank(bodyBytes));
         if (!admitted) {
             refusedCellCounter.increment();
         } else if (bodyBytes <= MAX_LOOKUP_BODY_BYTES) {
             flow.reserveResponse();
         }
         return admitted;
+    }
+
+    /** Stores and their builds cost more than lookups, but with a lower rank than the largest lookup a surge would starve them. */
+    private static double getRank(int bodyBytes) {
+        return Math.pow((double) Math.min(bodyBytes, MAX_LOOKUP_BODY_BYTES) / CellSizes.MAX_BODY_BYTES, 4);
     }
 
     Scheduler getScheduler() {
