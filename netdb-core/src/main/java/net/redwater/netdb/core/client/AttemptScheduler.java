@@ -62,6 +62,11 @@ final class AttemptScheduler {
             return false;
         }
 
+        /** Returns whether other operations' attempts are expected to complete this one, so that it sends none for now. */
+        default boolean isRedundant() {
+            return false;
+        }
+
         void handleTimeout();
     }
 
@@ -198,6 +203,11 @@ final class AttemptScheduler {
     }
 
     private void handlePermit() {
+        if (operation.isRedundant()) {
+            ticket.release();
+            backOff(POLL_INTERVAL_MILLIS);
+            return;
+        }
         state = State.AWAITING_TUNNEL;
         if (demand == null) {
             demand = context.tunnels().addDemand(this::advanceState);

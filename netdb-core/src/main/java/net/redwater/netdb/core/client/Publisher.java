@@ -33,6 +33,7 @@ public final class Publisher {
     private final OperationGuard guard;
     private final Function<SignedRecord, Consumer<OperationResult>> observer;
     private final Backoff backoff;
+    private final PendingStores pendingStores = new PendingStores();
     private final Republisher republisher;
 
     /** Null for a router's own record. */
@@ -256,7 +257,8 @@ public final class Publisher {
             Consumer<OperationResult> resultCallback =
                     observer.apply(record).andThen(this::handleResult).andThen(guardedCallback);
             long deadlineMillis = context.getMonotonicMillis() + getRemainingMillis();
-            new PublishOperation(context, signer, this, backoff, record, deadlineMillis, resultCallback).start();
+            new PublishOperation(context, signer, this, backoff, pendingStores, record, deadlineMillis, resultCallback)
+                    .start();
         }
 
         private long getRemainingMillis() {

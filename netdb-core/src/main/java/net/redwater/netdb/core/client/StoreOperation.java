@@ -56,6 +56,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private final RoutingKey routingKey;
     private final SignedRecord record;
     private final Listener listener;
+    private final PendingStores pendingStores;
     private final ReplicaReplies replies = new ReplicaReplies();
     private final WriteTally tally;
     private final AttemptScheduler scheduler;
@@ -68,7 +69,13 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     /** {@code backoff} spaces the attempts. It outlasts the store, so that a publisher's attempts get rarer in an outage. */
     StoreOperation(
-            ClientContext context, Backoff backoff, RoutingKey routingKey, SignedRecord record, Listener listener) {
+            ClientContext context,
+            Backoff backoff,
+            PendingStores pendingStores,
+            RoutingKey routingKey,
+            SignedRecord record,
+            Listener listener) {
+        this.pendingStores = pendingStores;
         this.context = context;
         this.routingKey = routingKey;
         this.record = record;
@@ -85,12 +92,23 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     void start(long deadlineMillis) {
+        pendingStores.addStore(this);
         scheduler.start(deadlineMillis);
     }
 
     void cancel() {
+        pendingStores.removeStore(this);
         scheduler.stop();
         solver.stop();
+    }
+
+    RoutingKey getRoutingKey() {
+        return routingKey;
+    }
+
+    @Override
+    public boolean isRedundant() {
+        return pendingStores.isIntermediate(this);
     }
 
     @Override
@@ -261,6 +279,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     private void finish(OperationResult result) {
+        if (result instanceof OperationResult.Saved saved) {
+            pendingStores.forEachPredecessor(
+                    this, store -> store.finish(new OperationResult.Saved(store.record, saved.confirmed())));
+        }
         cancel();
         context.workBudget().recordResult(routingKey, result);
         listener.handleResult(result);
