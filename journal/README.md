@@ -32,6 +32,7 @@ each decision; [docs](../docs) has the current ones.
 - [A majority's clock step](majority-clock-steps.md)
 - [Failures after a clock step](after-a-clock-step.md)
 - [Storing and stating clock steps](stated-clock-steps.md)
+- [Which steps are the network's, and what a step may cost](false-clock-jumps.md)
 
 ## Service keys
 
@@ -129,6 +130,7 @@ each decision; [docs](../docs) has the current ones.
 - [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)
 - [A checker that fails every wrong answer](stricter-checker.md)
 - [Publishes and relays under overload](deferred-publishes.md)
+- [Overlapping publishes, and the builds that they need](overlapping-publishes.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)

@@ -56,6 +56,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private Cancellable saveTimer = Cancellable.NONE;
     private int progress;
 
+    /** The groups of the latest read. It stays one if the table then expires or the clock loses its verification. */
+    private @Nullable ReplicaGroups readGroups;
+
     /** Whether a quorum has answered with an older version than the identity has seen. */
     private boolean rolledBack;
 
@@ -144,6 +147,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
         // Weaker quorums wait for more sources, so that no hostile relay or proxy can choose the answers (R6).
         ReadTally.Strength strength = tally.getStrength(groups);
+        readGroups = strength == ReadTally.Strength.NONE ? readGroups : groups;
         boolean sufficient = switch (strength) {
             case CONFIRMED_READ, BOTH_GROUPS_READ -> true;
             case SENIOR_READ ->
@@ -176,7 +180,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
     public void handleTimeout() {
         ReplicaGroups groups = getGroups();
         ReadTally.Strength strength = tally.getStrength(groups);
-        if (strength != ReadTally.Strength.NONE && tryFinishRead(groups, strength)) {
+        boolean finished = strength == ReadTally.Strength.NONE
+                ? readGroups != null && tally.isRead(readGroups) && tryFinishRead(readGroups, ReadTally.Strength.READ)
+                : tryFinishRead(groups, strength);
+        if (finished) {
             return;
         }
         OperationResult failure = describeFailure(groups);

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 
 /**
@@ -88,6 +89,13 @@ final class OperationGuard {
         return outdated ? new OperationResult.Unavailable("this router's clock changed during the publish") : result;
     }
 
+    /** A read by a verified time stands while both clocks stay within the skew of it, like that of any reader with such a clock. */
+    private boolean isResultValid(OperationResult result, ClockReading start) {
+        ClockReading end = new ClockReading(environment.clock());
+        boolean isRead = result instanceof OperationResult.Found || result instanceof OperationResult.NotFound;
+        return end.revision() == start.revision() || (isRead && end.getShiftMillis(start) <= maxClockSkewMillis);
+    }
+
     /** A suspend is added to the monotonic time only once it is confirmed, which may be after a later call has begun. */
     private long getRunningMillis() {
         return environment.clock().getRunningMillis();
@@ -112,6 +120,22 @@ final class OperationGuard {
         pollTimer.cancel();
         if (!waitingCalls.isEmpty()) {
             pollTimer = environment.scheduler().schedule(POLL_INTERVAL_MILLIS, this::pollWaitingCalls);
+        }
+    }
+
+    /** The origins are the wall time and the system time minus the running time. */
+    private record ClockReading(int revision, long wallOriginMillis, long systemOriginMillis) {
+        ClockReading(Clock clock) {
+            this(
+                    clock.getRevision(),
+                    clock.getWallTimeMillis() - clock.getRunningMillis(),
+                    clock.getSystemTimeMillis() - clock.getRunningMillis());
+        }
+
+        long getShiftMillis(ClockReading start) {
+            return Math.max(
+                    Math.abs(wallOriginMillis - start.wallOriginMillis),
+                    Math.abs(systemOriginMillis - start.systemOriginMillis));
         }
     }
 
@@ -162,9 +186,9 @@ final class OperationGuard {
 
         void start() {
             waitingCalls.remove(this);
-            int revision = environment.clock().getRevision();
+            ClockReading reading = new ClockReading(environment.clock());
             starter.accept(result -> {
-                if (environment.clock().getRevision() == revision) {
+                if (isResultValid(result, reading)) {
                     finish(result);
                 } else if (!finished) {
                     starter = guardedCallback -> recovery.accept(result, guardedCallback);

@@ -207,9 +207,10 @@ public final class Membership implements MembershipView, RequestHandler {
                 state == FloodfillState.CANDIDATE ? getProbationLeftMillis() : 0,
                 getCandidatePositions(),
                 context.clockOffsets().getMedianMillis().stream()
-                        .map(offset -> offset
-                                + context.clock().getDisputedOffsetMillis()
-                                - context.clock().getCorrectionMillis())
+                        .map(offset -> context.clock().getDisputedOffsetMillis() == 0
+                                ? offset
+                                : context.clock().getDisputedOffsetMillis())
+                        .map(offset -> offset - context.clock().getCorrectionMillis())
                         .findFirst());
     }
 

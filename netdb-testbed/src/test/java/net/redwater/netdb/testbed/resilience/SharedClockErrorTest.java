@@ -12,6 +12,7 @@ import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.BeforeEach;
@@ -352,6 +353,116 @@ class SharedClockErrorTest {
         network.advanceTime(4 * MINUTE_MILLIS);
 
         assertThat(floodfills).noneMatch(this::holdsRecord);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publishAfterABackwardStepDoesNotShortenTheLifeOfTheRecord(boolean restarts) {
+        SimulatedRouter publisher = network.getRouter(20);
+        long expiryMillis = getServiceRecords().get(0).getHeader().expiresAtMillis();
+        stepClocks(network.getRouters(), -50_000);
+        if (restarts) {
+            publisher.start();
+        }
+        network.advanceTime(10_000);
+
+        SignedRecord record = publisher.publish(service, network.createRecord()).getServedRecord();
+
+        assertThat(record.getHeader().expiresAtMillis()).isGreaterThanOrEqualTo(expiryMillis);
+    }
+
+    @Test
+    void correctionOfATimeThatWasNeverVerifiedIsNoJumpOfTheNetwork() {
+        List<SimulatedRouter> wrong = floodfills.subList(0, 5);
+        setLastPaused(7, true);
+        wrong.forEach(SimulatedRouter::crash);
+        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(48 * HOUR_MILLIS));
+        wrong.forEach(SimulatedRouter::start);
+        network.advanceTime(5000);
+        stepClocks(wrong, -48 * HOUR_MILLIS);
+        floodfills.subList(5, 8).forEach(floodfill -> floodfill.setPaused(false));
+        network.advanceTime(10_000);
+        setLastPaused(7, false);
+        network.advanceTime(20_000);
+
+        assertThat(wrong).allSatisfy(floodfill -> assertFound(floodfill, service, body));
+    }
+
+    @Test
+    void refutedStepThatIsUndoneDuringARestartIsForgotten() {
+        SimulatedRouter floodfill = floodfills.get(0);
+        floodfill.stepClock(-MINUTE_MILLIS * 10);
+        network.advanceTime(5000);
+        floodfill.crash();
+        floodfill.setClockOffsetMillis(0);
+        floodfill.start();
+        network.advanceTime(10_000);
+
+        assertThat(floodfill.getNode().getClock().isVerified()).isTrue();
+        assertThat(floodfill.getNode().getClock().getRecentAdjustmentMillis(HOUR_MILLIS))
+                .isZero();
+    }
+
+    @Test
+    void routerWhoseClockIsCorrectedFirstFollowsTheCorrectionOfTheOthersWithinSeconds() {
+        stepClocks(network.getRouters(), -15 * MINUTE_MILLIS);
+        network.advanceTime(10_000);
+        List<SimulatedRouter> early = network.getRouters().subList(20, 24);
+        stepClocks(early, 15 * MINUTE_MILLIS);
+        network.advanceTime(5000);
+
+        stepClocks(floodfills, 15 * MINUTE_MILLIS);
+        network.advanceTime(4000);
+
+        assertThat(early)
+                .allSatisfy(router -> assertThat(router.getNode().getClock().getWallTimeMillis())
+                        .isEqualTo(network.getTimeMillis()));
+    }
+
+    /** Each step leaves the floodfills within the skew of the reader, and together they exceed it. */
+    @Test
+    void queriesAreDatedByAMedianThatTheReaderHasRefused() {
+        stepClocks(floodfills, -25_000);
+        network.advanceTime(2 * MINUTE_MILLIS);
+        stepClocks(floodfills, 75_000);
+        network.advanceTime(35_000);
+
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis());
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void restartedFloodfillWithinTheSkewTakesTheTimeOfAVerifiedThird() {
+        SimulatedRouter floodfill = floodfills.get(0);
+        setLastPaused(6, true);
+        floodfill.crash();
+        floodfill.setClockOffsetMillis(50_000);
+        floodfill.start();
+        network.advanceTime(10_000);
+
+        assertThat(floodfill.getNode().getClock().isVerified()).isTrue();
+    }
+
+    /** Without the seniors, the lookup has a read and waits for the responses of further tunnels. */
+    @Test
+    void readSurvivesAStepWithinTheSkewThatNoFloodfillVerifies() {
+        SimulatedNetwork largeNetwork =
+                SimulatedNetwork.builder().floodfillCount(40).start();
+        ServiceIdentity largeService = largeNetwork.createService();
+        assertSaved(largeNetwork.getRouter(41), largeService, body);
+        List<SimulatedRouter> others = new ArrayList<>(largeNetwork.getRouters().subList(0, 40));
+        others.removeAll(largeNetwork.getClosestReplicas(largeService.address()));
+        others.forEach(floodfill -> floodfill.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
+        List<OperationResult> results = new ArrayList<>();
+        largeNetwork.getRouter(42).getClient().lookup(largeService.address(), results::add);
+        largeNetwork.advanceTime(2000);
+        assertThat(results).isEmpty();
+
+        largeNetwork.getRouters().subList(0, 40).forEach(floodfill -> floodfill.setPaused(true));
+        largeNetwork.getRouter(42).stepClock(25_000);
+        largeNetwork.runUntil(() -> !results.isEmpty(), 10_000);
+
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
     }
 
     private static void assertUnavailable(OperationResult result, String expectedMessagePart) {

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.ClockComparison;
-import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
@@ -16,6 +15,7 @@ import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.ClockJump;
+import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.runtime.NetworkClock;
 
 /**
@@ -29,8 +29,11 @@ public final class ClockVerifier {
     private static final long INITIAL_RETRY_MILLIS = 250;
     private static final long MAX_RETRY_MILLIS = 5000;
 
-    /** Probes are repeated with fewer peers, since the usual cause is that this router is offline. */
-    private static final int RECONNECTION_PEER_COUNT = 3;
+    /** The size of the repeated probes that only show whether a full one is worthwhile. */
+    private static final int SMALL_PROBE_PEER_COUNT = 3;
+
+    /** How often a router checks a jump of the network's time that its own system clock has undone. */
+    private static final long CORRECTION_CHECK_INTERVAL_MILLIS = 2000;
 
     /** The size of the poll with which a router that has a stored table starts. */
     private static final int MIN_REPLICA_PEER_COUNT = 15;
@@ -42,6 +45,8 @@ public final class ClockVerifier {
     private final SystemClockHistory history;
     private final Runnable changeListener;
     private final Backoff backoff;
+    private final DeadlineTimer correctionTimer;
+    private final DeadlineTimer retryTimer;
 
     private boolean probing;
     private boolean everVerified;
@@ -60,9 +65,16 @@ public final class ClockVerifier {
         this.changeListener = changeListener;
         clock = context.clock();
         backoff = new Backoff(context.environment().random(), INITIAL_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        correctionTimer = new DeadlineTimer(context.environment(), this::checkForCorrection);
+        retryTimer = new DeadlineTimer(context.environment(), this::waitForConnection);
         clock.setStepListener(() -> {
             history.save();
             changeListener.run();
+            // Earlier failures say nothing about the new time.
+            backoff.reset();
+            if (retryTimer.isSet()) {
+                retryTimer.setDeadline(clock.getMonotonicMillis());
+            }
             startProbing();
         });
     }
@@ -153,9 +165,11 @@ public final class ClockVerifier {
                     replies);
         } else if (clock.isVerified()) {
             clock.setDisputedOffsetMillis(-adjustment.orElse(0));
+            // Queries are dated by the peers' median, whether or not this router follows it.
+            addOffsetSamples(comparison, 0);
             probing = false;
         } else {
-            context.schedule(backoff.generateDelayMillis(), this::waitForConnection);
+            retryTimer.setDeadline(clock.getMonotonicMillis() + backoff.generateDelayMillis());
         }
     }
 
@@ -185,9 +199,9 @@ public final class ClockVerifier {
     }
 
     private void waitForConnection() {
-        prober.probePeers(drawPeers(RECONNECTION_PEER_COUNT).peers(), 1, result -> {
+        prober.probePeers(drawPeers(SMALL_PROBE_PEER_COUNT).peers(), 1, result -> {
             if (result.replies().isEmpty()) {
-                context.schedule(INITIAL_RETRY_MILLIS, this::waitForConnection);
+                retryTimer.setDeadline(clock.getMonotonicMillis() + INITIAL_RETRY_MILLIS);
             } else {
                 probeClocks(false);
             }
@@ -196,8 +210,7 @@ public final class ClockVerifier {
 
     private void verifyTime(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
         ClockJump systemJump = history.getJump();
-        // If the network had shared a step that this process has seen, the peers would state it.
-        boolean isJumpInherited = clock.getUnverifiedStepMillis() == 0;
+        ClockJump inheritedJump = history.getInheritedJump();
         ClockJump sharedJump = comparison.findSharedJump(adjustmentMillis, getMaxSkewMillis());
         long retentionMillis = context.getParameters().getMaxRetentionMillis();
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
@@ -216,19 +229,17 @@ public final class ClockVerifier {
             if (!sharedJump.equals(ClockJump.NONE)) {
                 clock.restoreAdjustment(sharedJump);
             } else if (!everVerified
-                    && isJumpInherited
                     && clock.isSystemClockVerified()
-                    && Math.abs(systemJump.offsetMillis()) > getMaxSkewMillis()) {
-                clock.restoreAdjustment(systemJump);
+                    && Math.abs(inheritedJump.offsetMillis()) > getMaxSkewMillis()) {
+                clock.restoreAdjustment(inheritedJump);
             }
         }
         if (!clock.isSystemClockVerified()) {
-            history.setJump(systemJump);
-        } else if (Math.abs(clock.getRecentAdjustmentMillis(retentionMillis)) > getMaxSkewMillis()
-                || !sharedJump.equals(ClockJump.NONE)) {
-            history.setJump(clock.getAdjustmentJump());
-        } else if (!systemJump.equals(ClockJump.NONE)) {
-            history.setJump(ClockJump.NONE);
+            history.recordRefutation(systemJump);
+        } else {
+            boolean hasJumped = Math.abs(clock.getRecentAdjustmentMillis(retentionMillis)) > getMaxSkewMillis()
+                    || !sharedJump.equals(ClockJump.NONE);
+            history.recordConfirmation(hasJumped ? clock.getAdjustmentJump() : ClockJump.NONE);
         }
     }
 
@@ -239,23 +250,49 @@ public final class ClockVerifier {
         local.handleClockAdjustment(!everVerified);
         everVerified = true;
         probing = false;
+        checkForCorrection();
         changeListener.run();
+    }
+
+    /**
+     * A system clock that has returned to the network's former time predicts that the others will. No call works from then until this
+     * router notices, and its next poll may be 25 s away.
+     */
+    private void checkForCorrection() {
+        long jumpMillis =
+                clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis());
+        if (Math.abs(jumpMillis) <= getMaxSkewMillis() || Math.abs(clock.getCorrectionMillis()) <= getMaxSkewMillis()) {
+            return;
+        }
+        correctionTimer.setDeadline(clock.getMonotonicMillis() + CORRECTION_CHECK_INTERVAL_MILLIS);
+        PeerSample sample = drawPeers(SMALL_PROBE_PEER_COUNT);
+        ClockComparison.Start start = new ClockComparison.Start(clock, context.admission());
+        prober.probePeers(sample.peers(), sample.peers().size(), result -> {
+            List<PeerTime> times =
+                    result.replies().values().stream().map(ProbeReply::time).toList();
+            if (start.compareTimes(sample, times, true).disputesAdjustment(0, getMaxSkewMillis())) {
+                startProbing();
+            }
+        });
     }
 
     private void recordSamples(ClockComparison comparison, long adjustmentMillis) {
         clock.setDisputedOffsetMillis(0);
-        ClockOffsetEstimator estimator = context.clockOffsets();
+        addOffsetSamples(comparison, adjustmentMillis);
+        long offsetMillis = context.clockOffsets().getAgreedOffsetMillis();
+        boolean significant = offsetMillis > MIN_PUBLISH_SHIFT_MILLIS
+                || -offsetMillis > Math.max(MIN_PUBLISH_SHIFT_MILLIS, comparison.roundTripMillis());
+        clock.setPublishShiftMillis(significant ? -context.limitToSkew(offsetMillis) : 0);
+    }
+
+    private void addOffsetSamples(ClockComparison comparison, long adjustmentMillis) {
         List<Long> unverifiedOffsetsMillis = new ArrayList<>(comparison.offsetsMillis());
         comparison.verifiedOffsetsMillis().forEach(unverifiedOffsetsMillis::remove);
         Stream.concat(
                         comparison.verifiedOffsetsMillis().stream(),
                         unverifiedOffsetsMillis.stream()
                                 .filter(offset -> context.isOffsetTolerable(offset + adjustmentMillis)))
-                .forEach(offset -> estimator.addPollSample(offset + adjustmentMillis));
-        long offsetMillis = estimator.getAgreedOffsetMillis();
-        boolean significant = offsetMillis > MIN_PUBLISH_SHIFT_MILLIS
-                || -offsetMillis > Math.max(MIN_PUBLISH_SHIFT_MILLIS, comparison.roundTripMillis());
-        clock.setPublishShiftMillis(significant ? -context.limitToSkew(offsetMillis) : 0);
+                .forEach(offset -> context.clockOffsets().addPollSample(offset + adjustmentMillis));
     }
 
     /** Draws from the roster, because the table depends on the clock. */

@@ -103,7 +103,7 @@ public record ClockComparison(
 
     /**
      * Returns what to add to the wall time: preferably what leads to the system time, else nothing, else what leads to the
-     * peers' median. That needs a decisive majority. Empty if they confirm none.
+     * peers' median. That needs a decisive majority, unless it is within the skew of the system time. Empty if they confirm none.
      */
     public OptionalLong findAdjustment(long systemAdjustmentMillis, long maxSkewMillis) {
         for (long adjustmentMillis : List.of(systemAdjustmentMillis, 0L)) {
@@ -114,8 +114,11 @@ public record ClockComparison(
         if (offsetsMillis.size() < 2) {
             return OptionalLong.empty();
         }
-        return isDecisive(-getMedianMillis(), maxSkewMillis)
-                ? OptionalLong.of(-getMedianMillis())
+        long adjustmentMillis = -getMedianMillis();
+        boolean isTolerable = Math.abs(adjustmentMillis - systemAdjustmentMillis) <= maxSkewMillis;
+        return isDecisive(adjustmentMillis, maxSkewMillis)
+                        || (isTolerable && confirmsAdjustment(adjustmentMillis, maxSkewMillis))
+                ? OptionalLong.of(adjustmentMillis)
                 : OptionalLong.empty();
     }
 

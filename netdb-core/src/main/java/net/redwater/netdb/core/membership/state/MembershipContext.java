@@ -53,11 +53,14 @@ public record MembershipContext(
     }
 
     /**
-     * Returns the peers' median wall time, within the tolerated skew of the local clock. It only aligns the slots in which
+     * Returns the peers' median time if that is within the tolerated skew of the wall time, and else the wall time. It only aligns the slots in which
      * floodfills edit their rosters; ages, activations and expiry follow the wall time.
      */
     public long getSlotClockMillis() {
-        return getWallMillis() - limitToSkew(clockOffsets.getMedianMillis().orElse(0));
+        long offsetMillis = clockOffsets.getMedianMillis().orElse(0);
+        // A larger offset is for a probe to adopt or refuse. Following it in part would match neither the peers' time
+        // nor this one.
+        return getWallMillis() - (Math.abs(offsetMillis) <= getParameters().maxClockSkewMillis() ? offsetMillis : 0);
     }
 
     /** A far larger offset is ignored: it is of the peers that happen to reply, and only a probe may act on it. */

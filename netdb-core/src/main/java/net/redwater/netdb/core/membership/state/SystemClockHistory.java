@@ -4,6 +4,7 @@ import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.runtime.NetworkClock;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the recent steps of the system clock, and states them to peers. A process that starts on a stepped time could not otherwise
@@ -14,8 +15,14 @@ public final class SystemClockHistory {
     private final MembershipStore store;
     private final long windowMillis;
 
-    /** Excludes the steps that this process has detected since its latest verification. */
-    private ClockJump previousJump = ClockJump.NONE;
+    /**
+     * Excludes the steps that this process has detected since its latest verification. Null while the system clock is not known to
+     * have shown the network's time, because a step from any other time may be the correction of its own error.
+     */
+    private @Nullable ClockJump previousJump;
+
+    /** Whether the floodfills had confirmed the time to which the stored jump led. */
+    private boolean storedJumpVerified;
 
     public SystemClockHistory(MembershipContext context, MembershipStore store) {
         this.store = store;
@@ -24,15 +31,24 @@ public final class SystemClockHistory {
     }
 
     public void load() {
-        store.load(MembershipStore.RowKind.CLOCK, bytes -> PeerTime.read(new ByteReader(bytes)))
-                .forEach(time -> previousJump = time.jump());
+        for (PeerTime time : store.load(MembershipStore.RowKind.CLOCK, bytes -> PeerTime.read(new ByteReader(bytes)))) {
+            // After a time equal to its size, a jump that no one confirmed looks the same as one that has been undone.
+            ClockJump jump = time.clockVerified()
+                    ? time.jump()
+                    : time.jump()
+                            .retainIfRecent(
+                                    clock.getSystemTimeMillis(),
+                                    Math.abs(time.jump().offsetMillis()));
+            previousJump = jump.equals(ClockJump.NONE) ? null : jump;
+            storedJumpVerified = time.clockVerified();
+        }
     }
 
+    /** Omits a jump that the floodfills have refuted: the next process could not tell whether it has been undone. */
     public void save() {
-        store.put(
-                MembershipStore.RowKind.CLOCK,
-                0,
-                getTime().write(new ByteWriter()).toByteArray());
+        boolean refuted = clock.isVerified() && !clock.isSystemClockVerified();
+        PeerTime time = refuted ? new PeerTime(clock.getSystemTimeMillis(), false, ClockJump.NONE) : getTime();
+        store.put(MembershipStore.RowKind.CLOCK, 0, time.write(new ByteWriter()).toByteArray());
     }
 
     public PeerTime getTime() {
@@ -40,6 +56,9 @@ public final class SystemClockHistory {
     }
 
     public ClockJump getJump() {
+        if (previousJump == null) {
+            return ClockJump.NONE;
+        }
         long nowMillis = clock.getSystemTimeMillis();
         long stepMillis = clock.getUnverifiedStepMillis();
         ClockJump jump = previousJump.retainIfRecent(nowMillis - stepMillis, windowMillis);
@@ -48,9 +67,25 @@ public final class SystemClockHistory {
                 : new ClockJump(nowMillis - clock.getContinuousMillis(), jump.offsetMillis() + stepMillis);
     }
 
-    /** Replaces the jump after a verification. */
-    public void setJump(ClockJump jump) {
-        previousJump = jump;
-        save();
+    /** Returns the jump of the network's time that the previous process saw, unless the system clock has stepped since. */
+    public ClockJump getInheritedJump() {
+        return storedJumpVerified && clock.getUnverifiedStepMillis() == 0 ? getJump() : ClockJump.NONE;
+    }
+
+    /** Records that the floodfills have confirmed the system clock, and came to its time by {@code networkJump}. */
+    public void recordConfirmation(ClockJump networkJump) {
+        ClockJump storedJump = previousJump;
+        previousJump = networkJump;
+        if (storedJump != null || !networkJump.equals(ClockJump.NONE)) {
+            save();
+        }
+    }
+
+    /** Records that the floodfills have confirmed another time than that to which {@code systemJump} led. */
+    public void recordRefutation(ClockJump systemJump) {
+        if (previousJump != null) {
+            previousJump = systemJump;
+            save();
+        }
     }
 }
