@@ -26,6 +26,7 @@ after a majority's step is undone, but would leave the wrong answer.
 | 209900 | We infer that the reader dated queries by a refused offset of 90 s, limited to 60 s, which half of the replicas then dropped. | An offset beyond the skew is not followed in part. |
 | 225356 | Polls that dispute the clock added no samples, so queries were dated by an earlier majority's time. | A probe adds its samples also when its result is refused. |
 | 213292, 213516 | A router's clock was corrected before the majority's, and it noticed theirs only at its next poll. | It probes 3 peers every 2 s in that state. |
+| 232076, 233356 | Our correction of 225356 caused these: the refused median outlived its step. | The same probes follow a refusal. Dating by the own clock would be simpler, but shows its error to replicas (R12). |
 | 223663 | A restarted floodfill was 50 s off, and 13 verified peers of 29 could not give it their median. | A verified third suffices within the skew. |
 | 224144 | A probe waited for a backoff from before the step. | A step resets it. |
 

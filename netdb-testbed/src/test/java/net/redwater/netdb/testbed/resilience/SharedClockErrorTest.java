@@ -432,6 +432,20 @@ class SharedClockErrorTest {
     }
 
     @Test
+    void refusedMedianDatesNoQueriesOnceItIsUndone() {
+        List<SimulatedRouter> readers = network.getRouters().subList(20, 24);
+        stepClocks(floodfills, 50_000);
+        network.advanceTime(35_000);
+        stepClocks(floodfills, -75_000);
+        network.advanceTime(3000);
+        long startMillis = network.getTimeMillis();
+
+        readers.forEach(router -> assertFound(router, service, body));
+
+        assertThat(network.getTimeMillis() - startMillis).isLessThan(3000);
+    }
+
+    @Test
     void restartedFloodfillWithinTheSkewTakesTheTimeOfAVerifiedThird() {
         SimulatedRouter floodfill = floodfills.get(0);
         setLastPaused(6, true);
@@ -447,15 +461,15 @@ class SharedClockErrorTest {
     @Test
     void readSurvivesAStepWithinTheSkewThatNoFloodfillVerifies() {
         SimulatedNetwork largeNetwork =
-                SimulatedNetwork.builder().floodfillCount(40).start();
+                SimulatedNetwork.builder().floodfillCount(40).linkRttMillis(200, 200).start();
         ServiceIdentity largeService = largeNetwork.createService();
         assertSaved(largeNetwork.getRouter(41), largeService, body);
         List<SimulatedRouter> others = new ArrayList<>(largeNetwork.getRouters().subList(0, 40));
-        others.removeAll(largeNetwork.getClosestReplicas(largeService.address()));
+        others.removeAll(largeNetwork.getClosestReplicas(largeService.address()).subList(0, 5));
         others.forEach(floodfill -> floodfill.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
         List<OperationResult> results = new ArrayList<>();
         largeNetwork.getRouter(42).getClient().lookup(largeService.address(), results::add);
-        largeNetwork.advanceTime(2000);
+        largeNetwork.advanceTime(2500);
         assertThat(results).isEmpty();
 
         largeNetwork.getRouters().subList(0, 40).forEach(floodfill -> floodfill.setPaused(true));

@@ -32,7 +32,7 @@ public final class ClockVerifier {
     /** The size of the repeated probes that only show whether a full one is worthwhile. */
     private static final int SMALL_PROBE_PEER_COUNT = 3;
 
-    /** How often a router checks a jump of the network's time that its own system clock has undone. */
+    /** How often a router checks whether the floodfills have undone a step. */
     private static final long CORRECTION_CHECK_INTERVAL_MILLIS = 2000;
 
     /** The size of the poll with which a router that has a stored table starts. */
@@ -166,8 +166,11 @@ public final class ClockVerifier {
         } else if (clock.isVerified()) {
             clock.setDisputedOffsetMillis(-adjustment.orElse(0));
             // Queries are dated by the peers' median, whether or not this router follows it.
-            addOffsetSamples(comparison, 0);
-            probing = false;
+            if (!comparison.verifiedOffsetsMillis().isEmpty()) {
+                context.clockOffsets().clearSamples();
+                addOffsetSamples(comparison, 0);
+            }
+            finishProbing();
         } else {
             retryTimer.setDeadline(clock.getMonotonicMillis() + backoff.generateDelayMillis());
         }
@@ -249,28 +252,35 @@ public final class ClockVerifier {
         recordSamples(comparison, adjustmentMillis);
         local.handleClockAdjustment(!everVerified);
         everVerified = true;
-        probing = false;
-        checkForCorrection();
+        finishProbing();
         changeListener.run();
     }
 
+    private void finishProbing() {
+        probing = false;
+        scheduleCorrectionCheck();
+    }
+
     /**
-     * A system clock that has returned to the network's former time predicts that the others will. No call works from then until this
-     * router notices, and its next poll may be 25 s away.
+     * The floodfills are likely to undo a step that this router has refused, or that its own system clock has undone. Calls may fail
+     * from then until this router notices, and its next poll may be 25 s away.
      */
-    private void checkForCorrection() {
-        long jumpMillis =
-                clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis());
-        if (Math.abs(jumpMillis) <= getMaxSkewMillis() || Math.abs(clock.getCorrectionMillis()) <= getMaxSkewMillis()) {
-            return;
+    private void scheduleCorrectionCheck() {
+        long jumpMillis = clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis());
+        if (clock.getDisputedOffsetMillis() != 0
+                || Math.min(Math.abs(jumpMillis), Math.abs(clock.getCorrectionMillis())) > getMaxSkewMillis()) {
+            correctionTimer.setDeadline(clock.getMonotonicMillis() + CORRECTION_CHECK_INTERVAL_MILLIS);
         }
-        correctionTimer.setDeadline(clock.getMonotonicMillis() + CORRECTION_CHECK_INTERVAL_MILLIS);
+    }
+
+    private void checkForCorrection() {
+        scheduleCorrectionCheck();
         PeerSample sample = drawPeers(SMALL_PROBE_PEER_COUNT);
         ClockComparison.Start start = new ClockComparison.Start(clock, context.admission());
         prober.probePeers(sample.peers(), sample.peers().size(), result -> {
             List<PeerTime> times =
                     result.replies().values().stream().map(ProbeReply::time).toList();
-            if (start.compareTimes(sample, times, true).disputesAdjustment(0, getMaxSkewMillis())) {
+            if (start.compareTimes(sample, times, true).disputesAdjustment(-context.clockOffsets().getMedianMillis().orElse(0), getMaxSkewMillis())) {
                 startProbing();
             }
         });
