@@ -24,14 +24,19 @@ starvation with it. Seed 222 passes with it, but not with a threshold of a half.
 
 ## Stores
 
-A save now ends the stores of earlier versions under the same routing key, and only the oldest and the newest of them send attempts. With the newest
-alone, a stream of publishes would give none a second attempt, which is the one that bypasses a replica that does not flood.
+A save now ends the stores of earlier versions under the same routing key. The question is which stores still send attempts. With the newest
+alone, a stream of publishes would give none a second attempt, which an unconfirmed save needs. We first let the oldest continue too, but in seed 236186
+each store became the oldest too late to finish. Now a store omits an attempt only if a later one has sent it, or a first one if any later one exists.
 
 240 seeds of both surge patterns from 500,000, with the builds as chosen:
 
 | | `BUSY` lookups of 522,000 | `BUSY` publishes of 31,500 | Failing seeds |
 |---|---|---|---|
 | Before | 1,868 | 1,210 | 1 |
-| Shared attempts | 1,789 | 349 | 0 |
+| The oldest and the newest send | 1,789 | 349 | 0 |
+| **Stores that are not overtaken send** | 1,844 | 280 | 0 |
+| That, and a backlog of one window is always served oldest first | 2,159 | 293 | 0 |
+| Those, and no attempt in the last half round trip | 2,099 | 308 | 0 |
 
-These scenarios raise the rate of few services. A surge of many different services gains nothing.
+These scenarios raise the rate of few services. A surge of many different services gains nothing. The last two rows aimed at seed 235542, in which newer calls
+starved a retry 7 s after a surge, and were dropped.

@@ -145,6 +145,10 @@ final class AttemptScheduler {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
     }
 
+    int getAttemptCount() {
+        return attempts.getCount();
+    }
+
     boolean wasRefused() {
         return refused;
     }

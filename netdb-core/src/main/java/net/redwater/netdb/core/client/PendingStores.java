@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * One publisher's stores in progress. The save of a version makes the earlier ones obsolete, so they share its attempts (O3). The
- * oldest store of a routing key continues too, or a stream of publishes would allow none a second attempt.
- */
+/** One publisher's stores in progress. The save of a version makes the earlier ones obsolete, so they share its attempts (O3). */
 final class PendingStores {
     /** In the order of their versions. */
     private final List<StoreOperation> stores = new ArrayList<>(1);
@@ -20,11 +17,13 @@ final class PendingStores {
         stores.remove(store);
     }
 
-    /** Returns whether {@code store} is neither the oldest nor the newest of its routing key. */
-    boolean isIntermediate(StoreOperation store) {
-        List<StoreOperation> siblings = findSiblings(store);
-        int index = siblings.indexOf(store);
-        return index > 0 && index < siblings.size() - 1;
+    /** Returns whether a later version's store is ahead of {@code store}, or as far if neither has sent an attempt. */
+    boolean isOvertaken(StoreOperation store) {
+        int attemptCount = store.getAttemptCount();
+        return findSiblings(store).stream()
+                .dropWhile(other -> !other.equals(store))
+                .skip(1)
+                .anyMatch(later -> attemptCount == 0 || later.getAttemptCount() > attemptCount);
     }
 
     /** Passes the stores of lower versions under the routing key of {@code store} to {@code action}, which may remove any. */

@@ -130,7 +130,8 @@ final class RecordSigner {
         return LongStream.of(
                         observedExpiryMillis, versionSlot.getHighestVersion().liveUntilMillis())
                 .map(expiryMillis -> expiryMillis - lifetimeMillis)
-                .filter(publishTimeMillis -> publishTimeMillis <= nowMillis + parameters.maxClockSkewMillis())
+                .filter(publishTimeMillis ->
+                        publishTimeMillis <= environment.clock().getWallTimeMillis() + parameters.maxClockSkewMillis())
                 .reduce(nowMillis, Math::max);
     }
 

@@ -106,9 +106,13 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return routingKey;
     }
 
+    int getAttemptCount() {
+        return scheduler.getAttemptCount();
+    }
+
     @Override
     public boolean isRedundant() {
-        return pendingStores.isIntermediate(this);
+        return pendingStores.isOvertaken(this);
     }
 
     @Override

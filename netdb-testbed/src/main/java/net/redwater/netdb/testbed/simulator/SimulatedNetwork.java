@@ -33,6 +33,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.RouterConfig;
@@ -155,9 +156,17 @@ public final class SimulatedNetwork {
 
     /** Returns the closest group of {@code target} at the true time, closest first, considering the founders only. */
     public List<SimulatedRouter> getClosestReplicas(LookupTarget target) {
+        return resolveContacts(getFounderGroups(target).closest());
+    }
+
+    /** Like {@link #getClosestReplicas}, for the senior group. */
+    public List<SimulatedRouter> getSeniorReplicas(LookupTarget target) {
+        return resolveContacts(getFounderGroups(target).senior());
+    }
+
+    private ReplicaGroups getFounderGroups(LookupTarget target) {
         RoutingKey routingKey = definition.getRoutingKeyAt(crypto, target.getKey(), getTimeMillis());
-        return resolveContacts(
-                FloodfillTable.of(definition.founders()).getReplicas(routingKey).closest());
+        return FloodfillTable.of(definition.founders()).getReplicas(routingKey);
     }
 
     /** Returns the routers at the endpoints of {@code contacts}, in the same order. */

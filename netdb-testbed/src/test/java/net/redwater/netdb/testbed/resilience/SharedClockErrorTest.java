@@ -460,13 +460,15 @@ class SharedClockErrorTest {
     /** Without the seniors, the lookup has a read and waits for the responses of further tunnels. */
     @Test
     void readSurvivesAStepWithinTheSkewThatNoFloodfillVerifies() {
-        SimulatedNetwork largeNetwork =
-                SimulatedNetwork.builder().floodfillCount(40).linkRttMillis(200, 200).start();
+        SimulatedNetwork largeNetwork = SimulatedNetwork.builder()
+                .floodfillCount(40)
+                .linkRttMillis(200, 200)
+                .start();
         ServiceIdentity largeService = largeNetwork.createService();
         assertSaved(largeNetwork.getRouter(41), largeService, body);
-        List<SimulatedRouter> others = new ArrayList<>(largeNetwork.getRouters().subList(0, 40));
-        others.removeAll(largeNetwork.getClosestReplicas(largeService.address()).subList(0, 5));
-        others.forEach(floodfill -> floodfill.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
+        largeNetwork
+                .getSeniorReplicas(largeService.address())
+                .forEach(senior -> senior.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
         List<OperationResult> results = new ArrayList<>();
         largeNetwork.getRouter(42).getClient().lookup(largeService.address(), results::add);
         largeNetwork.advanceTime(2500);

@@ -266,7 +266,8 @@ public final class ClockVerifier {
      * from then until this router notices, and its next poll may be 25 s away.
      */
     private void scheduleCorrectionCheck() {
-        long jumpMillis = clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis());
+        long jumpMillis =
+                clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis());
         if (clock.getDisputedOffsetMillis() != 0
                 || Math.min(Math.abs(jumpMillis), Math.abs(clock.getCorrectionMillis())) > getMaxSkewMillis()) {
             correctionTimer.setDeadline(clock.getMonotonicMillis() + CORRECTION_CHECK_INTERVAL_MILLIS);
@@ -280,7 +281,9 @@ public final class ClockVerifier {
         prober.probePeers(sample.peers(), sample.peers().size(), result -> {
             List<PeerTime> times =
                     result.replies().values().stream().map(ProbeReply::time).toList();
-            if (start.compareTimes(sample, times, true).disputesAdjustment(-context.clockOffsets().getMedianMillis().orElse(0), getMaxSkewMillis())) {
+            if (start.compareTimes(sample, times, true)
+                    .disputesAdjustment(
+                            -context.clockOffsets().getMedianMillis().orElse(0), getMaxSkewMillis())) {
                 startProbing();
             }
         });
