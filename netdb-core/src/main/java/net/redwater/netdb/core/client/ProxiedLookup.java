@@ -70,11 +70,11 @@ final class ProxiedLookup {
         List<Contact> replicas = ageMillis >= REPLICAS_DELAY_MILLIS
                         && !sentRequests.isEmpty()
                         && context.hotKeys().tryAcquireFallback(key)
-                ? selector.selectReplicas(attempt, groups.closest())
+                ? selector.selectReplicas(attempt, groups)
                 : List.of();
         HotKeys.Route route = getRoute(attempt, referral);
         if (!replicas.isEmpty()) {
-            // They are more of the closest group than may be faulty, so one is honest, whatever all others do.
+            // They are more of each group than may be faulty, so one is honest if either group has few faults.
             // Without rules, no replica's answer can displace another's.
             byte[] payload = addQuery(attempt, route.withoutProxies(), 0, 100);
             return new Request(

@@ -14,6 +14,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 
 /** Chooses the proxies of one lookup's attempts. None is asked twice. */
@@ -85,10 +86,21 @@ final class ProxySelector {
                 selected.subList(0, selectedCount), selected.subList(selectedCount, selected.size()), range);
     }
 
-    /** Draws more members of {@code group} than may be faulty, or as many as are left to ask. */
-    List<Contact> selectReplicas(Attempt attempt, List<Contact> group) {
-        List<Contact> replicas = drawProxies(
-                group, QuorumPolicy.getHonestQuorum(group).requiredCount(), replica -> isUnasked(attempt, replica));
+    /**
+     * Draws more members of each group than may be faulty, or as many as are left to ask. Sybils may own the closest group. The
+     * seniors that its draw lacks come from outside it, so that they add no load to its members.
+     */
+    List<Contact> selectReplicas(Attempt attempt, ReplicaGroups groups) {
+        List<Contact> replicas = new ArrayList<>(drawProxies(
+                groups.closest(),
+                QuorumPolicy.getHonestQuorum(groups.closest()).requiredCount(),
+                replica -> isUnasked(attempt, replica)));
+        int seniorCount =
+                (int) replicas.stream().filter(groups.senior()::contains).count();
+        replicas.addAll(drawProxies(
+                groups.senior(),
+                Math.max(0, QuorumPolicy.getHonestQuorum(groups.senior()).requiredCount() - seniorCount),
+                replica -> !groups.closest().contains(replica) && isUnasked(attempt, replica)));
         askedProxies.addAll(replicas);
         return replicas;
     }

@@ -44,17 +44,8 @@ final class ReferralVote {
                 .filter(member -> replies.findReply(member) != null && !replies.isBusy(member))
                 .count();
         return replyCount <= QuorumPolicy.getMaxFaultCount(groups.closest())
-                && !isRefusedByJuniorsOnly(groups, replies)
                 && context.membership().getTable().size() >= Referral.MIN_TABLE_SIZE
                 && !context.lane().hasBacklog();
-    }
-
-    /** Such refusals may be those of Sybils. They end a request before most seniors are asked, so those are not silent. */
-    private static boolean isRefusedByJuniorsOnly(ReplicaGroups groups, ReplicaReplies replies) {
-        return groups.closest().stream().filter(replies::isBusy).count()
-                        > QuorumPolicy.getMaxFaultCount(groups.closest())
-                && groups.senior().stream().noneMatch(replies::isBusy)
-                && groups.senior().stream().anyMatch(member -> replies.findReply(member) != null);
     }
 
     /** Sybils alone must not be able to send lookups to proxies while the seniors answer. */

@@ -7,6 +7,7 @@ import java.util.List;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,8 +63,17 @@ class ProxyFallbackTest extends ProxyTestBase {
         assertFound(lookup(client), 1);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void seniorsServeTheLookupWhenEveryProxyAndTheClosestGroupAreFaulty(Fault fault) {
+        overrideHandlers(proxies, RequestType.PROXY, fault);
+        overrideHandlers(fixture.getClosest(), RequestType.PROXY, fault);
+
+        assertThat(countDirectQueries(() -> assertFound(lookup(client), 1))).isZero();
+    }
+
     @Test
-    void lookupAsksEachOfTheClosestGroupAtMostOnce() {
+    void lookupsAskOnlyThreeOfEachGroupAndNoneAfterThoseFail() {
         overrideHandlers(proxies, RequestType.PROXY, Fault.SILENT);
         List<DirectoryFixture.Router> askedReplicas = new ArrayList<>();
         for (DirectoryFixture.Router replica : replicas) {
@@ -74,7 +84,15 @@ class ProxyFallbackTest extends ProxyTestBase {
         }
 
         assertThat(countDirectQueries(() -> lookup(client))).isZero();
+        assertThat(countDirectQueries(() -> lookup(client))).isZero();
 
-        assertThat(askedReplicas).hasSizeBetween(3, 6).doesNotHaveDuplicates().isSubsetOf(fixture.getClosest());
+        ReplicaGroups groups = fixture.table.getReplicas(fixture.routingKey);
+        assertThat(askedReplicas.stream().map(replica -> replica.contact))
+                .doesNotHaveDuplicates()
+                .satisfies(
+                        asked -> assertThat(asked.stream().filter(groups.closest()::contains))
+                                .hasSize(3),
+                        asked -> assertThat(asked.stream().filter(groups.senior()::contains))
+                                .hasSize(3));
     }
 }
