@@ -174,7 +174,11 @@ public final class LoadControl implements Admission {
     /** Records a round trip to {@code peer} that includes no retransmission and no intended delay. */
     public void recordRoundTrip(Endpoint peer, long roundTripMillis) {
 
-        uplink.recordRoundTrip(peer, roundTripMillis, environment.scheduler().estimateQueueingMillis(1));
+        long processorMillis = environment.scheduler().estimateQueueingMillis(1);
+        // The estimate of a longer delay can be wrong by more than the queue that is to be detected.
+        if (processorMillis <= UplinkRateEstimator.MAX_QUEUE_MILLIS) {
+            uplink.recordRoundTrip(peer, roundTripMillis, processorMillis);
+        }
     }
 
     /** Records a reply without intended delay to a query of this router's own, which was sent at {@code sendMillis}. */

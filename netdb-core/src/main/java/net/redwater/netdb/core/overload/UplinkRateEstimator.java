@@ -20,7 +20,7 @@ final class UplinkRateEstimator {
     private static final int MIN_WINDOW_PEER_COUNT = 4;
 
     private static final int MAX_PEER_COUNT = 128;
-    private static final long MAX_QUEUE_MILLIS = 120;
+    static final long MAX_QUEUE_MILLIS = 120;
 
     /** A younger baseline may have been measured behind the same queue, which it would hide. */
     private static final long MIN_BASELINE_AGE_MILLIS = 3000;
@@ -146,8 +146,11 @@ final class UplinkRateEstimator {
                 && sentBytesPerMilli > MIN_BYTES_PER_MILLI
                 && (similarWindowCount >= MIN_WINDOW_COUNT || getBytesPerMilli(nowMillis) < limitBytesPerMilli)) {
             double currentBytesPerMilli = getBytesPerMilli(nowMillis);
-            double drainingBytesPerMilli =
-                    Math.min(currentBytesPerMilli, sentBytesPerMilli) / (1 + (double) queueMillis / DRAIN_MILLIS);
+            // A queue grows at the fraction by which the rate exceeds that of the link.
+            double growthFraction = (double) Math.max(0, queueMillis - Math.max(0, previousQueueMillis))
+                    / (double) (nowMillis - previousWindowEndMillis);
+            double linkBytesPerMilli = Math.min(currentBytesPerMilli, sentBytesPerMilli) / (1 + growthFraction);
+            double drainingBytesPerMilli = linkBytesPerMilli / (1 + (double) queueMillis / DRAIN_MILLIS);
             decreasedBytesPerMilli = Math.min(
                     currentBytesPerMilli,
                     Math.max(drainingBytesPerMilli, Math.max(MIN_BYTES_PER_MILLI, provenBytesPerMilli)));

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
@@ -13,6 +14,8 @@ import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadControlTest {
     private static final int BYTES_PER_SECOND = 128_000;
@@ -35,6 +38,23 @@ class LoadControlTest {
         assertThat(network.getCapturedDatagrams().size() * WIRE_BYTES)
                 .isBetween(10 * BYTES_PER_SECOND, 11 * BYTES_PER_SECOND);
         assertThat(loadControl.isSaturated()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "500, false"})
+    void longRoundTripsLowerTheRateOnlyWithoutProcessorLag(long lagMillis, boolean expectedLowered) {
+        List<Endpoint> peers = Stream.generate(this::drawSource).limit(10).toList();
+        peers.forEach(peer -> loadControl.recordRoundTrip(peer, 50));
+        network.getScheduler().advanceTime(5000);
+        network.getScheduler().setLagMillis(lagMillis);
+
+        for (int index = 0; index < 1000; index++) {
+            loadControl.getTransport().send(drawSource(), new byte[PAYLOAD_BYTES]);
+            loadControl.recordRoundTrip(peers.get(index % peers.size()), 1050);
+            network.getScheduler().advanceTime(5);
+        }
+
+        assertThat(loadControl.getBytesPerSecond() < BYTES_PER_SECOND).isEqualTo(expectedLowered);
     }
 
     @Test

@@ -34,7 +34,7 @@ class UplinkRateEstimatorTest {
         Result result = runLoad(200, 64, 60_000);
 
         assertThat(result.utilization()).isGreaterThan(0.85);
-        assertThat(result.maxQueueMillis()).isLessThan(600);
+        assertThat(result.maxQueueMillis()).isLessThan(500);
     }
 
     @Test
