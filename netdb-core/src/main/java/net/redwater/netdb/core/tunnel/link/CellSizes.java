@@ -6,7 +6,14 @@ import net.redwater.netdb.core.runtime.Transport;
 public final class CellSizes {
     public static final int MAX_BODY_BYTES = Transport.MAX_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;
 
-    private static final int[] DATAGRAM_BYTES = {48, 224, 432, 880, 1056, Transport.MAX_DATAGRAM_BYTES};
+    private static final int MAX_LOOKUP_DATAGRAM_BYTES = 880;
+
+    /** Larger cells carry stores, whose responses are small. */
+    public static final int MAX_LOOKUP_BODY_BYTES = MAX_LOOKUP_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;
+
+    private static final int[] DATAGRAM_BYTES = {
+        48, 224, 432, MAX_LOOKUP_DATAGRAM_BYTES, 1056, Transport.MAX_DATAGRAM_BYTES
+    };
 
     public static final int MIN_BODY_BYTES = roundUpBodyBytes(0);
 

@@ -28,9 +28,6 @@ public final class RelayService {
 
     private static final long SWEEP_INTERVAL_MILLIS = 30_000;
 
-    /** Larger cells carry stores, whose responses are small. */
-    private static final int MAX_LOOKUP_BODY_BYTES = 880;
-
     /** A build may be for a publish that is due. Stating that would tell each relay whose tunnel it is. */
     private static final Priority BUILD_PRIORITY = Priority.UPKEEP;
 
@@ -141,7 +138,7 @@ public final class RelayService {
         boolean admitted = hasTime && flow.admitRequest(getRank(bodyBytes));
         if (!admitted) {
             refusedCellCounter.increment();
-        } else if (bodyBytes <= MAX_LOOKUP_BODY_BYTES) {
+        } else if (bodyBytes <= CellSizes.MAX_LOOKUP_BODY_BYTES) {
             flow.reserveResponse();
         }
         return admitted;
@@ -149,7 +146,7 @@ public final class RelayService {
 
     /** Stores and their builds cost more than lookups, but with a lower rank than the largest lookup a surge would starve them. */
     private static double getRank(int bodyBytes) {
-        return Math.pow((double) Math.min(bodyBytes, MAX_LOOKUP_BODY_BYTES) / CellSizes.MAX_BODY_BYTES, 4);
+        return Math.pow((double) Math.min(bodyBytes, CellSizes.MAX_LOOKUP_BODY_BYTES) / CellSizes.MAX_BODY_BYTES, 4);
     }
 
     Scheduler getScheduler() {
