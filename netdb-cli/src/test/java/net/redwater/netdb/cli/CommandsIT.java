@@ -230,6 +230,7 @@ final class CommandsIT {
 
         devnet.command().waitUntil("the gateway is sampled", () -> {
             CommandResult result = runCommand("sample", "--data-dir", reader, "--option", "tcp=127.0.0.1:9");
+            assertThat(result.stdout() + result.stderr()).doesNotContain("BUSY");
             return result.exitCode() == 0
                     && result.stdout().startsWith(gateway.key())
                     && !result.stdout().contains("old");

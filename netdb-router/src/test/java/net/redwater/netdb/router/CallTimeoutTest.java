@@ -114,11 +114,10 @@ class CallTimeoutTest {
                 network.startRouter("founder" + index);
             }
             Client client = network.startRouter("reader").createClient("reader");
-            LoopbackNetwork.waitUntil(
+            LoopbackNetwork.waitForResult(
                     "the record is saved",
-                    () -> client.lookup(service.address(), CallTimeout.parse("9s"))
-                                    .join()
-                            instanceof LookupResult.Found);
+                    () -> client.lookup(service.address(), CallTimeout.parse("9s")),
+                    result -> result instanceof LookupResult.Found);
         }
     }
 

@@ -1,5 +1,7 @@
 package net.redwater.netdb.router;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
@@ -7,9 +9,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -104,6 +109,16 @@ public final class LoopbackNetwork implements AutoCloseable {
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
+    }
+
+    /** Repeats {@code call} until its result meets {@code condition}. This network is not overloaded, so BUSY fails the test. */
+    public static <T> void waitForResult(
+            String description, Supplier<CompletableFuture<T>> call, Predicate<T> condition) {
+        waitUntil(description, () -> {
+            T result = call.get().join();
+            assertThat(result).as("result while waiting until %s", description).isNotInstanceOf(Failure.Busy.class);
+            return condition.test(result);
+        });
     }
 
     @Override

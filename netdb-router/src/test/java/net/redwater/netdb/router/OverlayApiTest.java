@@ -60,10 +60,10 @@ class OverlayApiTest {
         }
         try (Router router = network.startRouter("options");
                 Client client = router.createClient("reader")) {
-            LoopbackNetwork.waitUntil(
+            LoopbackNetwork.waitForResult(
                     "the record is republished",
-                    () -> client.lookup(router.getKey()).join() instanceof LookupResult.Found found
-                            && found.version() > version);
+                    () -> client.lookup(router.getKey()),
+                    result -> result instanceof LookupResult.Found found && found.version() > version);
 
             LookupResult.Found found =
                     (LookupResult.Found) client.lookup(router.getKey()).join();
@@ -121,7 +121,9 @@ class OverlayApiTest {
     }
 
     private static List<RecordKey> sampleKeys(Router router, Predicate<RouterRecord> filter) {
-        return router.sampleRouters(3, filter).join() instanceof SampleResult.Sampled sampled
+        SampleResult result = router.sampleRouters(3, filter).join();
+        assertThat(result).isNotInstanceOf(Failure.Busy.class);
+        return result instanceof SampleResult.Sampled sampled
                 ? sampled.routers().stream().map(SampledRouter::key).toList()
                 : List.of();
     }

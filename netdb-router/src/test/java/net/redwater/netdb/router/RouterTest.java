@@ -157,10 +157,10 @@ class RouterTest {
             assertThat(host.getServices().list().join())
                     .extracting(RegisteredService::record)
                     .containsExactly(createRecord(2));
-            LoopbackNetwork.waitUntil(
+            LoopbackNetwork.waitForResult(
                     "the service is republished",
-                    () -> client.lookup(service.address()).join() instanceof LookupResult.Found found
-                            && found.version() > firstVersion);
+                    () -> client.lookup(service.address()),
+                    result -> result instanceof LookupResult.Found found && found.version() > firstVersion);
 
             assertThat(host.getServices().unregister(service.address()).join())
                     .containsInstanceOf(PublishResult.Saved.class);

@@ -126,9 +126,10 @@ final class HttpApiServerTest {
     void lookupReturnsRouterRecord() throws Exception {
         Router founder = network.getFounders().get(0);
         try (Client client = router.createClient("probe")) {
-            LoopbackNetwork.waitUntil(
+            LoopbackNetwork.waitForResult(
                     "the founder has published",
-                    () -> client.lookup(founder.getKey()).join() instanceof LookupResult.Found);
+                    () -> client.lookup(founder.getKey()),
+                    result -> result instanceof LookupResult.Found);
         }
 
         assertThat(api.callOperation("lookupRecord", founder.getKey().toString(), 200)
@@ -340,9 +341,10 @@ final class HttpApiServerTest {
                 .isEqualTo("SAVED");
 
         // The router rejects a second publisher of a service while the first is open.
-        LoopbackNetwork.waitUntil(
+        LoopbackNetwork.waitForResult(
                 "the publication is closed",
-                () -> router.publishOnce(service, createRecord(2)).join() instanceof PublishResult.Saved);
+                () -> router.publishOnce(service, createRecord(2)),
+                result -> result instanceof PublishResult.Saved);
     }
 
     @Test

@@ -174,6 +174,7 @@ class ExplorationRegressionTest {
 
         OperationResult result = publisher.publish(service, network.createRecord());
         for (int retryCount = 0; retryCount < 10 && result.getStatus() != OperationResult.Status.SAVED; retryCount++) {
+            assertThat(result).isNotInstanceOf(OperationResult.Busy.class);
             result = publisher.publish(service, network.createRecord());
         }
 

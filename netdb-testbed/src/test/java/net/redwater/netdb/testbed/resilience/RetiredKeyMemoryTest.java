@@ -32,7 +32,10 @@ class RetiredKeyMemoryTest {
 
         ServiceRecord forgery = network.createRecord();
         SimulatedRouter thief = network.getRouter(19);
-        while (!(thief.publish(stolenKey, forgery) instanceof OperationResult.Saved)) {
+        for (OperationResult result = thief.publish(stolenKey, forgery);
+                !(result instanceof OperationResult.Saved);
+                result = thief.publish(stolenKey, forgery)) {
+            assertThat(result).isInstanceOf(OperationResult.Rejected.class);
             assertThat(network.getTimeMillis() - publishMillis).isLessThan(900_000);
             // A publisher that has been shown the newer delegation stops by itself.
             thief.eraseDisk();

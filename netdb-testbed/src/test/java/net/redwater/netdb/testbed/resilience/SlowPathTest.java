@@ -23,6 +23,7 @@ class SlowPathTest {
     private static final int FLOODFILL_COUNT = 50;
 
     private static final int RELAY_COUNT = 20;
+    private static final long CALL_TIMEOUT_MILLIS = 10_000;
 
     /** One interval of the survey and a few round trips, in which the router measures the delay. */
     private static final long ADAPTATION_MILLIS = 40_000;
@@ -165,17 +166,12 @@ class SlowPathTest {
         publishWithoutTunnels();
     }
 
-    /** A service keeps tunnels only once it has published on a slow path. Until then a build precedes the store. */
+    /** A service keeps tunnels only once it has published on a slow path. Until then a build and a store take two round trips. */
     private void publishWithoutTunnels() {
-        OperationResult result = publishRecord();
-        for (int retryCount = 0; retryCount < 2 && result.getStatus() != OperationResult.Status.SAVED; retryCount++) {
-            assertThat(uplinkDelayMillis > 2500 || otherDelayMillis > 0)
-                    .as("a build and a store take over 5 s")
-                    .isTrue();
-            assertThat(result.toString()).contains("latency");
-            result = publishRecord();
+        if (2 * uplinkDelayMillis >= CALL_TIMEOUT_MILLIS) {
+            assertThat(publishRecord().toString()).startsWith("Unavailable").contains("latency");
         }
-        assertThat(result).isInstanceOf(OperationResult.Saved.class);
+        assertThat(publishRecord()).isInstanceOf(OperationResult.Saved.class);
     }
 
     private OperationResult publishRecord() {
