@@ -50,5 +50,5 @@ would fix seed 222, where 13 publishes fall below the goodput floor. It did not.
 | Failure | Cause | Correction |
 |---|---|---|
 | 4 `SMALL_STORES` seeds | The price overtook each solution, or a solution waited for an unpaid attempt and its backoff. | The margin doubles, and a solution is sent at once. |
-| One lookup of the Sybil matrix | Sybils' refusals ended a request before most seniors were asked, which looked like a saturated key. | Refusals of juniors alone are no such sign. Proxy queries fell from 0.059 per lookup to 0. |
+| One lookup of the Sybil matrix | Sybils' refusals ended a request before most seniors were asked, which looked like a saturated key. | Refusals of juniors alone are no such sign. Proxy queries fell from 0.059 per lookup to 0. [Since replaced](replaced-tests.md#the-fallback-from-proxies). |
 | Seeds 1039, 202635, 203243, 205263 | A restarted router took the correction of its own clock for a step of the network. | It inherits only a step from before its start. Twelve other seeds of that pattern still fail. |

@@ -237,3 +237,53 @@ accepts such a tie, only across a disk loss of the publisher. That model wrote t
 The correction was too wide in one respect: a disk loss of any router that publishes the key excused the tie. It must now be the router of
 the recorded publish. `IntegrityCheckerTest` shows that another body, another router, a crash without a disk loss, and a version below one that
 the reader has accepted are still reported.
+
+## The fifth review
+
+A model that had written none of the tests ran them on `2b50350`. It wrote the corrections in this section, so those have had no review.
+
+| Test | Verdict |
+|---|---|
+| `ProcessorOverloadTest`; `batchThatTimesOutGetsNoSecondRound…` | Restored: 2% at 2.5 and at 3 times the load; 1,000 to 1,100 ms. |
+| `replicasThatRefuseABatchAreNotAskedAgain`; `closestGroupServes…` | The second review's replacements are in place. The latter is `restartedClosestGroupServes…`. |
+| `IsolationTest.staleMajority…`; both tests of `CallDeadlineTest` | Sound: each fails once its fix is disabled. No test covers a stale majority that outlasts both repetitions of the poll. |
+| `SlowPathTest` | It repeated only after `UNAVAILABLE`, and only at 5 and 8 s, where a build and a store exceed 10 s. It now expects exactly that one failure there, and none elsewhere. |
+| `ProxyFallbackTest` | Again exactly 3 of the closest in two lookups, and none twice. It also expects exactly 3 seniors, so up to 6 replicas for the old 3. |
+| `UplinkRateEstimatorTest` | The limit is 500 ms again; the queue is 476. |
+| Loops that poll until a call succeeds | Nine in tests and one in `network-namespaces` would have repeated a call after `BUSY`. That now fails them. |
+| Snapshots of paused floodfills; a deferred publish's timeout | Each has a test that fails without the fix. |
+
+### The fallback from proxies
+
+It asked only the closest group, so Sybils that own it failed every lookup whose proxies had failed. A rule that juniors' refusals are no sign of
+saturation covered one path to that state. The rule is deleted, and all 128 cases of the Sybil matrix pass. Refusing Sybils can again send lookups to proxies.
+
+| Option | Verdict |
+|---|---|
+| 3 seniors only | Not built. Promise 1 assumes nothing about the seniors. |
+| Prefer members of both groups | Not built. It asks the fewest, but those are the witnesses, which a crowd saturates first. |
+| 3 of the closest, and a senior outside that group for each junior among them (chosen) | No member of the closest group gets more queries as a proxy. The cost in a crowd was not measured. |
+
+### The uplink's estimate
+
+The first decrease left the rate above that of the link, so the queue grew for another round trip. The queue's growth now gives the link's rate.
+The test's link with 100 other seeds:
+
+| | Median of the longest queue | Longest | Runs at 500 ms or more | Utilization |
+|---|---|---|---|---|
+| Before | 529 ms | 659 ms | 78 | 92.9% |
+| After | 446 ms | 545 ms | 11 | 92.7% |
+
+So 500 ms is typical, and no bound. `estimateReturnsToTheLimit…` samples a sawtooth that peaks above its limit of 80, so it depends on the phase. It failed
+when the fractions for growth and drain were added instead of applied in turn.
+
+A router subtracted at most 400 ms for its processor, and took the rest for a queue of its uplink. It now ignores samples while its timers are over 60 ms late. On an
+eighth of `hot-key.toml`, with 100 hosts at 1,500 µs a datagram, the decreases fell from 55 to 0; that run collapses either way. Three faster configurations had none before.
+Peers that all lag, while the router does not, still lower the estimate.
+
+### Special cases that stay
+
+| Special case | Replacement that was tried | Failure |
+|---|---|---|
+| `RelaySampler.isSampleUrgent` | The backoff alone, also with early refreshes from 500 ms | `ErasedFloodfillsTest` with 4 floodfills builds no tunnel. |
+| `AttemptScheduler.limitBackoffMillis` | A backoff of at most half of the remaining time | `PublishCostTest` has 6 attempts for 5, and `LookupOverloadTest` 120 answers a second for 143. |
