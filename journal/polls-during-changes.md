@@ -2,7 +2,7 @@
 
 ## Problem
 
-On `2b50350f`, four random seeds with lost disks or membership changes failed. Traces of votes, tables, gaps and replies showed these causes.
+On `2b50350f`, four random seeds with lost disks or membership changes failed, and 234977 did on a later commit. Traces of votes, tables, gaps and replies showed these causes.
 
 | Seed | Cause | Change |
 |---|---|---|
@@ -10,9 +10,10 @@ On `2b50350f`, four random seeds with lost disks or membership changes failed. T
 | 120618 | Those 3 voters were among the removed. Each had adopted its own removal at once, but waited for a second poll, 19 s, for that of the other 6. | A floodfill that may have been removed adopts all changes of its poll. It was away, so it has no probes of its own to prefer. |
 | 209377 | 2 of the closest had crashed, and 3 candidates were listed in their group, so a save needed one of those. Two last relays in turn lacked the listing. Their early polls took 2.4 and 2.6 s, because a poll of 5 waits for every peer and a large change needs a second poll. The publisher's retry came after 1.4 and 1.8 s. | An early poll asks 15, which ends at three quarters of the replies and decides any change. |
 | 209377 | With that change another publish failed: the candidates learned of their own listing up to 6 s after it, for the same reason. | So does the poll of a candidate whose listing is due. |
+| 234977 | A save needed one of 3 newcomers, which refused a delegated version for 8 s after their listing: 3 s until their poll, 3 s until the gaps of their empty disks started, and 2 s of waiting for crashed peers. Their handover gaps, which allow that acknowledgment until they start, covered the same keys and start later. | A disk without a state gets disk gaps only in the current table. |
 | 114218, 153066 | See [below](#an-erased-floodfill-without-a-table). | None. |
 
-Each change has a test that fails without it, in `VoteTallyTest`, `DepartureTest` and `JoinTest`.
+Each change has a test that fails without it, in `VoteTallyTest`, `DepartureTest`, `JoinTest` and `ExplorationRegressionTest`.
 
 An early poll now takes 30 datagrams from the redundancy budget instead of 10. The budget is the same, so false hints cause no more traffic than before.
 

@@ -184,10 +184,14 @@ final class ReadinessTracker {
                 .toList();
         if (membership.isReadable() && !tables.equals(plannedTables)) {
             boolean isStart = plannedTables.isEmpty();
+            // A disk without a state gets its scheduled ranges by handovers, which need no further gaps.
+            List<FloodfillTable> diskTables = state.ranges.isEmpty() ? tables.subList(0, 1) : tables;
             acquireRanges(tables);
-            if (isStart && !state.isFirstStart() && !diskVerifier.isRolledBack()) {
+            if (isStart && diskVerifier.isRolledBack()) {
+                handleLoss(diskTables);
+            } else if (isStart && !state.isFirstStart()) {
                 keptRanges = state.formerRanges;
-                openDiskGaps(true);
+                openDiskGaps(diskTables, true);
             }
             evaluateProgress();
         } else if (plannedTables.isEmpty()) {
@@ -208,7 +212,7 @@ final class ReadinessTracker {
         table = tables.get(0);
         plannedTables = tables;
         List<ReplicaRange> ranges = tables.stream().map(placement::getRange).toList();
-        // A disk without a state is a founder's, or gets gaps over the whole range.
+        // A disk without a state is a founder's, or gets gaps over the whole current range.
         List<ReplicaRange> previousRanges = state.ranges.isEmpty() ? ranges.subList(0, 1) : state.ranges;
         int groupSize = Math.min(table.size(), ReplicaGroups.GROUP_SIZE);
         boolean groupsShrank = groupSize < state.groupSize;
@@ -289,7 +293,7 @@ final class ReadinessTracker {
             updateCoverage();
         }
         if (diskVerifier.isRolledBack() && !lossHandled) {
-            handleLoss();
+            handleLoss(plannedTables);
         } else if (firstStartUnverified) {
             verifyFirstStart();
         }
@@ -328,19 +332,19 @@ final class ReadinessTracker {
         }
     }
 
-    private void handleLoss() {
+    private void handleLoss(List<FloodfillTable> tables) {
         lossHandled = true;
         firstStartUnverified = false;
         state.formerRanges = List.of();
         keptRanges = List.of();
-        openDiskGaps(false);
+        openDiskGaps(tables, false);
         state.startWriting();
     }
 
-    private void openDiskGaps(boolean isRestart) {
+    private void openDiskGaps(List<FloodfillTable> tables, boolean isRestart) {
         retiredRanges.clear();
         state.gaps = state.gaps.stream().filter(gap -> !gap.isRestart()).toList();
-        addGaps(createPlanner().createDiskGaps(plannedTables, isRestart));
+        addGaps(createPlanner().createDiskGaps(tables, isRestart));
         // These sessions prove nothing yet, but move the bulk of the records.
         antiEntropy.getPeerPositions().forEach(position -> antiEntropy.requestSession(position, processStartMillis));
     }

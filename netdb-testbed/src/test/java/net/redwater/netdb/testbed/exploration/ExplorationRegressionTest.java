@@ -2,10 +2,12 @@ package net.redwater.netdb.testbed.exploration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
@@ -180,6 +182,34 @@ class ExplorationRegressionTest {
 
         assertThat(result.getStatus()).isEqualTo(OperationResult.Status.SAVED);
         assertThat(network.getRouter(40).lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void newcomersAcknowledgeADelegatedVersionFromTheirListingOn() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(3)
+                .parameters(new NetworkParameters(7, 80_000, 660_000, 3_600_000, 40_000, false))
+                .start();
+        Instant now = Instant.ofEpochMilli(network.getTimeMillis());
+        ServiceIdentity service = network.createService().delegate(network.getCrypto(), now, now.plusSeconds(3600));
+        List<SimulatedRouter> newcomers = Stream.generate(
+                        () -> network.addRouter(Reachability.PUBLIC, FloodfillMode.ON))
+                .limit(5)
+                .toList();
+        newcomers.forEach(SimulatedRouter::start);
+        SimulatedRouter publisher = network.getRouter(0);
+        network.runUntil(
+                () -> newcomers.stream()
+                        .allMatch(newcomer -> newcomer.getNode().getMembership().getWriteTables().stream()
+                                .anyMatch(table ->
+                                        table.contains(newcomer.getIdentity().key()))),
+                60_000);
+        assertThat(publisher.getNode().getMembership().getWriteTables()).hasSizeGreaterThan(1);
+        long startMillis = network.getTimeMillis();
+
+        assertThat(publisher.publish(service, network.createRecord())).isInstanceOf(OperationResult.Saved.class);
+
+        assertThat(network.getTimeMillis() - startMillis).isLessThan(StoreQuery.ATTEMPT_MILLIS);
     }
 
     @Test
