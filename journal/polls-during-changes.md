@@ -17,6 +17,22 @@ Each change has a test that fails without it, in `VoteTallyTest`, `DepartureTest
 
 An early poll now takes 30 datagrams from the redundancy budget instead of 10. The budget is the same, so false hints cause no more traffic than before.
 
+## Fresh seeds
+
+About 10,000 seeds from 300,000 on, in the patterns for disks, membership and outages, ran on four successive builds. None had a wrong answer or a lost record.
+Five failed one call each.
+
+| Seed | Cause | State |
+|---|---|---|
+| 302043 | An early update declined a [space price](overload-admission.md). | Fixed. |
+| 353129 | A publish shared the attempts of a later one. That had a save, but waited for a second tunnel until after the earlier one's deadline. | Fixed: the earlier store takes over the later one's quorum. |
+| 312266 | The reader had restarted empty while half of the founders were paused. Its table took 3 s, the verification of its clock 2.5 s more, and no tunnel delivered a response in the remaining 4 s. | Open. |
+| 330342 | 15 of 24 floodfills were down or cut off, and the lookup got no response through any tunnel. | Open. |
+| 331091 | A store of 79 records filled at the start, so its space price rose from 10 to 18 bits during one publish. By the code, the doubling margin then makes the publisher solve for 22. | Open. |
+
+On `2b50350f`, 228906 had the same course as 120618: 7 removals, a poll across their new listing, and a reader that kept the old table. In 224042 the reader had accepted a version that was lost, which excuses its failure. The checker missed
+that, apparently because a concurrent lookup accepted a newer version 0.2 s before the deadline. That seed passes now only by its timing.
+
 ## Wrong guesses and rejected options
 
 - In 120618 the removed seniors refused lookups, although they still served their former range. That looked like the defect. But their new listing

@@ -205,6 +205,11 @@ final class StoreOperation implements AttemptScheduler.Operation {
             finish(createResult());
             return true;
         }
+        if (createResult() instanceof OperationResult.Saved) {
+            // Their deadlines may come while this store waits for another tunnel.
+            pendingStores.forEachPredecessor(
+                    this, store -> store.strength = Collections.max(List.of(store.strength, strength)));
+        }
         solveProofOfWork();
         long previousCount = maxConfirmationCount;
         maxConfirmationCount = Math.max(

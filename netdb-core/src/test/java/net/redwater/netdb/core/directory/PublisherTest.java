@@ -10,6 +10,7 @@ import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 
 class PublisherTest {
@@ -17,6 +18,31 @@ class PublisherTest {
     private final List<DirectoryFixture.Router> closest = fixture.getClosest();
     private final long nowMillis =
             fixture.clientRouter.host.getEnvironment().clock().getWallTimeMillis();
+
+    @Test
+    void publishWithoutRepliesEndsWithTheSaveOfALaterOneThatAwaitsASecondTunnel() {
+        DirectoryFixture network = new DirectoryFixture(8);
+        // Both tunnels are the same, and a save without two of the witnesses is unconfirmed.
+        network.clientRouter.firstTunnelName = 2;
+        List<DirectoryFixture.Router> routers = network.getClosest();
+        routers.subList(0, 2).forEach(router -> router.host.crashProcess());
+        List<Long> droppedVersions = new ArrayList<>();
+        routers.forEach(router -> router.handlerOverrides.put(RequestType.STORE, request -> {
+            if (!droppedVersions.contains(
+                    StoreQuery.decode(request.getPayload()).stamp().version())) {
+                router.server.handleRequest(request);
+            }
+        }));
+        Publisher publisher = network.clientRouter.createPublisher();
+
+        OperationResult result = network.awaitResult(callback -> {
+            publisher.publish(TestRecords.createBody(1), droppedVersions::add, callback);
+            network.advanceTime(100);
+            publisher.publish(TestRecords.createBody(2), laterResult -> {});
+        });
+
+        assertThat(result).isInstanceOf(OperationResult.Saved.class);
+    }
 
     @Test
     void publisherRestoredFromItsKeyAloneSupersedesItsLiveRecord() {
