@@ -36,7 +36,7 @@ A machine's own suspend used to count as a step of the network unless most flood
 |---|---|---|
 | 105149, 106261, 106845, 110421 | A call waited for a shared lookup just after a resume. The suspend was confirmed 50 ms later, and its timer fired. | Waiting calls use the running time. |
 | 107372, 110284, 18188, 47628 | The checker stopped excusing a future-dated version when a newer publish began, even one that ended after the lookup. | It excuses failures until a newer version is saved. No router may accept the future one, and promise 2 or R5 forbids the older. |
-| 55980 | A majority's error was corrected just after 10 of 29 floodfills were cut off, so they could not verify their clocks. | None yet. Accepting a former time on the word of a minority would let that minority confirm a wrong one. |
+| 55980 | A majority's error was corrected just after 10 of 29 floodfills were cut off, so they could not verify their clocks. | The checker counts them as faulty for failed calls until the partition ends. Accepting a former time on the word of a minority would let that minority confirm a wrong one. |
 
 ## What remains
 

@@ -107,6 +107,9 @@ final class GroundTruth {
 
     /** A router that starts among wrong clocks needs a decisive majority of right ones, or over a third that stayed verified. */
     boolean isClockVerifiable(RouterTimeline router, long startMicros, long endMicros) {
+        if (router.hasFault(fault -> isCorrectionUnverifiable(router, fault, startMicros))) {
+            return false;
+        }
         long processStartMicros = getProcessStartMicros(router, startMicros);
         if (processStartMicros == 0) {
             return true;
@@ -139,6 +142,35 @@ final class GroundTruth {
         return wrongCount == 0
                 || (2 * rightCount > tableSize && rightCount >= 2 * wrongCount)
                 || (3 * verifiedCount > tableSize && rightCount > wrongCount);
+    }
+
+    /**
+     * Returns whether {@code fault} is a majority's clock error that was corrected while a partition, which lasts until {@code timeMicros}, left
+     * {@code router} neither a majority of the floodfills nor over a third whose clocks stayed right.
+     */
+    private boolean isCorrectionUnverifiable(RouterTimeline router, FaultInterval fault, long timeMicros) {
+        long correctionMicros = fault.untilMicros();
+        if (fault.kind() != FaultInterval.Kind.WRONG_CLOCK
+                || correctionMicros > timeMicros
+                || !hasMajorityClockError(fault.fromMicros(), fault.fromMicros())) {
+            return false;
+        }
+        List<RouterTimeline> table = getListedFloodfills(correctionMicros);
+        List<RouterTimeline> side = table.stream()
+                .filter(floodfill ->
+                        !topology.areSeparated(router.index(), floodfill.index(), correctionMicros, correctionMicros)
+                                || !topology.areSeparated(
+                                        router.index(),
+                                        floodfill.index(),
+                                        timeMicros - FaultInterval.RECOVERY_MICROS,
+                                        timeMicros))
+                .toList();
+        long rightCount = side.stream()
+                .filter(floodfill -> !floodfill.hasWrongClock(correctionMicros, correctionMicros))
+                .count();
+        return router.findCutOffTime(timeMicros, timeMicros) <= correctionMicros
+                && 2 * side.size() <= table.size()
+                && 3 * rightCount <= table.size();
     }
 
     /** Returns when the process that runs {@code router} at {@code timeMicros} started, or 0 for an initial one. */

@@ -110,6 +110,22 @@ class ClockRulesTest {
         assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(expectedViolationCount);
     }
 
+    /** The reader and the key's replicas are cut off, after 3 of those have shared a wrong clock with further floodfills until 30 s. */
+    @ParameterizedTest
+    @CsvSource({"12, 29, 0", "11, 29, 1", "12, 40, 1"})
+    void excusesReplicasThatAreCutOffWhenTheErrorOfAMajorityIsCorrected(
+            int steppedCount, int partitionSecond, int expectedViolationCount) {
+        run.addSave(1, true);
+        run.addFault(WRONG_CLOCK, 10, 30, IntStream.range(5, 5 + steppedCount).toArray());
+        run.addPartition(
+                partitionSecond,
+                100,
+                IntStream.concat(IntStream.range(0, 8), IntStream.of(20, 21, 22, SyntheticRun.READER))
+                        .toArray());
+        run.addLookup(60, UNAVAILABLE);
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(expectedViolationCount);
+    }
+
     @Test
     void apparentSuspendExcusesFailuresForFiveSecondsAndNoAnswer() {
         run.addSave(1, true);
