@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
@@ -201,6 +202,14 @@ final class GroundTruth {
     boolean isFutureDated(Operation publish, long wallMillis) {
         return getMaxSigningTimeMillis(publish) > wallMillis + clockBounds.maxErrorMillis()
                 && sharesMajorityClockError(publish);
+    }
+
+    /** Returns whether the publisher's and the reader's clock errors, each within the skew, date the record beyond it for that reader. */
+    boolean isFutureDatedByToleratedErrors(Operation publish, Operation lookup) {
+        return publish.getStartWallTimeMillis() > lookup.getStartWallTimeMillis() + clockBounds.maxErrorMillis()
+                && Stream.of(publish, lookup)
+                        .noneMatch(operation -> getRouter(operation.routerIndex())
+                                .hasWrongClock(operation.startMicros(), operation.endMicros()));
     }
 
     /** Returns the latest time that the clock showed during {@code publish}. The history has only the offset at its end. */

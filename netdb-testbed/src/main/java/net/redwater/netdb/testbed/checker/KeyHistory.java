@@ -118,14 +118,16 @@ final class KeyHistory {
 
     /**
      * Returns whether the newest save before the start of {@code lookup}, or a newer version from before its end, is dated beyond the
-     * skew in the reader's future, because its publisher shared a clock error with half of the floodfills. No reader may accept it.
+     * skew in the reader's future, because its publisher shared a clock error with half of the floodfills, or two tolerated errors add up.
+     * No reader may accept it.
      */
     boolean isNewestVersionFutureDated(Operation lookup, GroundTruth truth) {
         Operation save = findNewestSave(lookup.startMicros());
         return streamPublishes()
                 .filter(publish -> publish.startMicros() <= lookup.endMicros()
                         && (save == null || publish.version() >= save.version()))
-                .anyMatch(publish -> truth.isFutureDated(publish, lookup.getStartWallTimeMillis()));
+                .anyMatch(publish -> truth.isFutureDated(publish, lookup.getStartWallTimeMillis())
+                        || truth.isFutureDatedByToleratedErrors(publish, lookup));
     }
 
     /** Returns the neighborhood in which a router whose clock shows {@code wallTimeMillis} looks for the key. */

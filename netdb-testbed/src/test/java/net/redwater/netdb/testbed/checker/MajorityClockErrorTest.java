@@ -64,6 +64,21 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
+    /** A publisher's tolerated error cannot be set here, so the reader's goes beyond the skew without being a fault. */
+    @ParameterizedTest
+    @CsvSource({"-90, false, 0", "-50, false, 1", "-90, true, 1"})
+    void toleratedErrorsExcuseAFailureOnlyIfTheyAddUpToMoreThanTheSkew(
+            int readerOffsetSeconds, boolean publisherClockWrong, int violationCount) {
+        if (publisherClockWrong) {
+            run.addFault(FaultInterval.Kind.WRONG_CLOCK, 10, 30, SyntheticRun.PUBLISHER);
+        }
+        run.addSave(20, true);
+        run.setReaderClockOffset(readerOffsetSeconds);
+        run.addLookup(22, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
     @Test
     void extendsNoExpiryForAPublisherWithinTheToleratedError() {
         long version = SyntheticRun.toMicros(20 - 30) / 1000;
