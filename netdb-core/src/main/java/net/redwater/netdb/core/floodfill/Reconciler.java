@@ -49,6 +49,7 @@ final class Reconciler {
     private final RecordAdmission admission;
     private final RecordStore store;
     private final DiskVerifier diskVerifier;
+    private final FetchPacer pacer;
 
     /** What the sessions with one peer carry over: how far its log has been copied. */
     static final class Progress {
@@ -72,7 +73,9 @@ final class Reconciler {
             MembershipView membership,
             RecordAdmission admission,
             RecordStore store,
-            DiskVerifier diskVerifier) {
+            DiskVerifier diskVerifier,
+            FetchPacer pacer) {
+        this.pacer = pacer;
         this.environment = environment;
         this.parameters = parameters;
         this.channel = channel;
@@ -265,6 +268,10 @@ final class Reconciler {
             listedVersions.removeIf(version -> !store.mayBeSupersededBy(version) || skipIfNoRoom(version.routingKey()));
             if (listedVersions.isEmpty()) {
                 continuation.run();
+                return;
+            }
+            if (!pacer.tryStartFetch()) {
+                pacer.scheduleRetry(this::fetchListedVersions);
                 return;
             }
             List<RoutingKey> routingKeys = listedVersions.stream()
