@@ -131,6 +131,7 @@ each decision; [docs](../docs) has the current ones.
 - [A checker that fails every wrong answer](stricter-checker.md)
 - [Publishes and relays under overload](deferred-publishes.md)
 - [Overlapping publishes, and the builds that they need](overlapping-publishes.md)
+- [Pacing repairs](repair-pacing.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)

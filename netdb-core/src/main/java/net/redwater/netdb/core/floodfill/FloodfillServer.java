@@ -133,7 +133,14 @@ public final class FloodfillServer implements RequestHandler {
         ReplicaState state = new ReplicaState(environment, store, isFoundersFirstStart);
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
         Reconciler reconciler = new Reconciler(
-                environment, network.parameters(), directChannel, membership, admission, store, diskVerifier, new FetchPacer(environment, loadControl));
+                environment,
+                network.parameters(),
+                directChannel,
+                membership,
+                admission,
+                store,
+                diskVerifier,
+                new FetchPacer(environment, loadControl));
         ReadinessTracker readinessTracker = new ReadinessTracker(
                 environment, network.parameters(), membership, placement, state, diskVerifier, reconciler);
         Flooder flooder = new Flooder(
