@@ -40,3 +40,24 @@ each store became the oldest too late to finish. Now a store omits an attempt on
 
 These scenarios raise the rate of few services. A surge of many different services gains nothing. The last two rows aimed at seed 235542, in which newer calls
 starved a retry 7 s after a surge, and were dropped.
+
+## What remains after a surge
+
+About 1% of the `UPLINK_SURGE` seeds fail one or two calls that begin as the surge ends, nearly all with 2% loss and round trips of up to 400 ms per link.
+A window of 4 then completes 3 attempts a second, and newer calls go first. 900 seeds from 500,000 and 520,000:
+
+| Variant | `BUSY` lookups | Those that began after the surge | `BUSY` publishes | Failing seeds |
+|---|---|---|---|---|
+| **As shipped** | 11,679 | 17 | 1,228 | 3 |
+| In a backlog of one window, the oldest call under 6 s goes first | 11,362 | 12 | 1,206 | 3 |
+| The same under 4.5 s | 11,497 | 11 | 1,198 | 5 |
+| In a backlog of two windows, under 5 s | 10,838 | 8 | 1,189 | 3 |
+| Hedges after a loss are 1.2 s apart, not 0.4 s | 11,090 | 18 | 1,056 | 5 |
+| The smallest window is 6 | 10,987 | 23 | 1,856 | 6 |
+
+None lowers the number of failing seeds, so none justifies its constants.
+
+## A rising price
+
+In seed 240595 a small store filled up, and its price rose from 8 to 17 bits within one call. The doubled margin then needed 22 bits, which outlasted the
+call. Giving the margin up after 1 s did not help. The solver now reports one bit above the price, and searches for the margin during that attempt.
