@@ -23,10 +23,13 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Defects that generated scenarios found, reduced so that they do not depend on a seed. */
+@Execution(ExecutionMode.CONCURRENT)
 class ExplorationRegressionTest {
     /** In 682 and 842, replicas of the closest group are catching up as seniors. In 1264, a minority's clocks are 50 s behind. */
     @ParameterizedTest

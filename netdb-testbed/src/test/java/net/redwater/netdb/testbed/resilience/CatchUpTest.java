@@ -18,11 +18,14 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lost disks, removals and full stores may make a key unavailable, but never make an answer wrong (R7, R8). */
+@Execution(ExecutionMode.CONCURRENT)
 class CatchUpTest {
     private SimulatedNetwork network;
     private List<SimulatedRouter> floodfills;

@@ -14,10 +14,13 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One router whose uplink delays every datagram, and loses none (O4). */
+@Execution(ExecutionMode.CONCURRENT)
 class SlowPathTest {
     /** More than the sources of a relay sample, so that the router lacks the address tokens of some. */
     private static final int FLOODFILL_COUNT = 50;
