@@ -28,6 +28,25 @@ The result has not been measured on real sockets. On two seeds that were not use
 | Failed lookups after it | 3,671; 5,657 | 2; 1 |
 | Failed publishes after it | 2,595; 4,695 | 1,168; 914 |
 
+## The threshold on real sockets
+
+On 32 real cores, commit `a39faefd` still did not recover from the surge of `hot-key.toml`. It ran alternately with `153d6e8`; one run of that and two of ours had heavy host contention.
+
+| Commit | Successes/s in the surge | Failed lookups from 10 s after it | Violations |
+|---|---|---|---|
+| `153d6e8` | 6,601; 9,160; 7,745 | 5; 1; 2 | 604; 71; 131 |
+| `a39faefd` | 5,607; 6,438; 3,308 | 15,242; 4,674; 37,550 | 627; 174; 50,041 |
+
+The failed publishes of the surge are retried, and took all of the processors up to their threshold. Lookups' windows shrink from any pressure, so they lost against
+that backlog. A quarter of the scenario on 8 cores shows it. One run each, side by side:
+
+| Publishes wait | Successes/s in the surge | Saved publishes in it | Failed lookups after it | The last began after | Violations |
+|---|---|---|---|---|---|
+| From a pressure of 0.5 | 1,433 | 4,630 | 564 | 20 s | 0 |
+| **From 0.1, like builds** | 1,712 | 4,178 | 3 | 1 s | 0 |
+| At any pressure | 2,006 | 2,960 | 1 | 0 s | 0 |
+| Also while the router is overloaded | 2,444 | 2,157 | 0 | | 1,804 publishes |
+
 ## Relays with thin uplinks
 
 1,200 `UPLINK_SURGE` seeds from 20,000 on.

@@ -258,7 +258,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (state == State.SAVING_VERSION) {
             saveTimer = context.schedule(
                     startMillis + RESULT_TIMEOUT_MILLIS - context.getMonotonicMillis(),
-                    () -> finish(createDiskFailure()));
+                    () -> finish(
+                            context.admission().isOverloaded() ? OperationResult.Busy.DEFAULT : createDiskFailure()));
         }
     }
 

@@ -18,6 +18,11 @@ public interface Admission {
         return 0;
     }
 
+    /** Returns whether work that can wait should: from a standing processor delay of about 7 ms, far below that of refusals. */
+    default boolean hasStandingQueue() {
+        return getPressure() >= 0.1;
+    }
+
     /** Returns the {@link PathDelay} that all round trips of this router share, or 0 on a usual path. */
     default long getPathDelayMillis() {
         return 0;

@@ -8,9 +8,6 @@ import net.redwater.netdb.core.runtime.Environment;
  * lost if one stage refuses it, so even the smallest window of them would sustain an overload. See journal/deferred-publishes.md.
  */
 final class PublishPacer {
-    /** A standing processor delay of about 20 ms, half of that from which other routers' work is refused. */
-    private static final double MIN_PRESSURE = 0.5;
-
     /** Publishes that are this rare cannot be the cause of a queue, and waiting would not end it. */
     private static final long MAX_START_INTERVAL_MILLIS = 60_000;
 
@@ -37,7 +34,7 @@ final class PublishPacer {
         }
         if (nowMillis >= retryMillis
                 && nowMillis < startMillis + MAX_START_INTERVAL_MILLIS
-                && admission.getPressure() >= MIN_PRESSURE) {
+                && admission.hasStandingQueue()) {
             retryMillis = nowMillis + backoff.generateDelayMillis();
         }
         return Math.max(nowMillis, retryMillis);

@@ -5,9 +5,6 @@ package net.redwater.netdb.core.overload;
  * builds, but all of them start together after a restart or an outage. See journal/cold-start.md.
  */
 public final class SerialLimit {
-    /** A standing processor delay of about 7 ms. */
-    private static final double MIN_PRESSURE = 0.1;
-
     private final Admission admission;
     private int runningCount;
 
@@ -16,7 +13,7 @@ public final class SerialLimit {
     }
 
     public boolean mayStart() {
-        return runningCount == 0 || admission.getPressure() < MIN_PRESSURE;
+        return runningCount == 0 || !admission.hasStandingQueue();
     }
 
     public void recordStart() {
