@@ -1,10 +1,12 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.ReplicaLog;
+import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
@@ -12,6 +14,7 @@ import net.redwater.netdb.testbed.report.PartialReport;
 /** Checks promises 3 and 4 on the snapshots of one floodfill. */
 final class ReplicaChecker implements ReplicaLog.Visitor {
     private static final long CONVERGENCE_MICROS = 60_000_000;
+    private static final int MIN_FRESH_VOTE_COUNT = 3;
 
     private record Acknowledgment(Neighborhood neighborhood, Operation publish, long timeMicros) {}
 
@@ -109,7 +112,8 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         Neighborhood neighborhood = held.neighborhood();
         long nowMicros = held.timeMicros();
         if (!neighborhood.isAmongClosest(replica, windowStartMicros)
-                || !neighborhood.isAmongClosest(replica, nowMicros)) {
+                || !neighborhood.isAmongClosest(replica, nowMicros)
+                || replica.hasFault(fault -> preventsTable(fault, windowStartMicros))) {
             return false;
         }
         return held.version() >= save.version()
@@ -119,6 +123,30 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
                         && !neighborhood.hasUnreachablePredecessors(save.startMicros(), windowStartMicros, nowMicros)
                         && neighborhood.hasTolerableDataLoss(
                                 new Period(save.startMicros(), save.endMicros()), nowMicros));
+    }
+
+    /**
+     * Returns whether {@code fault} has erased the replica's disk, and no poll of the founders could succeed from then until
+     * {@code untilMicros}. It knows no other floodfill, and needs most founders, or enough that have kept their tables.
+     */
+    private boolean preventsTable(FaultInterval fault, long untilMicros) {
+        if (fault.kind() != FaultInterval.Kind.DISK_LOSS || fault.untilMicros() > untilMicros) {
+            return false;
+        }
+        List<RouterTimeline> founders = truth.getRouters().stream()
+                .filter(router -> router.isListedAt(0))
+                .limit(Plan.MAX_SEED_COUNT)
+                .toList();
+        List<RouterTimeline> reachable = founders.stream()
+                .filter(founder -> !founder.hasFault(outage -> outage.kind().isOutage()
+                        && outage.fromMicros() <= fault.untilMicros()
+                        && outage.untilMicros() > untilMicros))
+                .toList();
+        long freshCount = reachable.stream()
+                .filter(founder -> !founder.hasFault(loss ->
+                        loss.kind() == FaultInterval.Kind.DISK_LOSS && loss.losesDisk(fault.fromMicros(), untilMicros)))
+                .count();
+        return 2 * reachable.size() <= founders.size() && freshCount < MIN_FRESH_VOTE_COUNT;
     }
 
     /** Returns whether {@code peer} could serve the record throughout the window, by its snapshots or since the store reached it. */

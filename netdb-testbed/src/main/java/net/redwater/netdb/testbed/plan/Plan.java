@@ -43,7 +43,7 @@ public final class Plan implements AddressTable {
 
     public static final long START_MICROS = START_MILLIS * 1000;
 
-    private static final int MAX_SEED_COUNT = 16;
+    public static final int MAX_SEED_COUNT = 16;
 
     private final Scenario scenario;
     private final SetupSchedule setup;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaCheckerTest {
     private final SyntheticRun run = new SyntheticRun();
@@ -47,6 +49,23 @@ class ReplicaCheckerTest {
         run.addSnapshot(94, 0, oldVersion);
         run.addSnapshot(96, 0, oldVersion);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISK_LOSS, 6, 0", "DISK_LOSS, 7, 1", "CRASHED, 6, 1"})
+    void countsTheSixtySecondsOfAnErasedReplicaFromWhenThreeFoundersCanGiveItATable(
+            FaultInterval.Kind kind, int runningFounderCount, int expectedViolationCount) {
+        run.addFault(kind, 20, 21, 0, 1, 2, 3);
+        run.addFault(
+                FaultInterval.Kind.PAUSED,
+                20,
+                100,
+                IntStream.range(runningFounderCount, 20).toArray());
+        run.addSnapshot(90, 0, 0);
+        assertThat(run.countFindings(FindingKind.PROMISE_3)).isEqualTo(expectedViolationCount);
+
+        run.addSnapshot(161, 0, 0);
+        assertThat(run.countFindings(FindingKind.PROMISE_3)).isEqualTo(expectedViolationCount + 1);
     }
 
     @Test
