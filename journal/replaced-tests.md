@@ -287,3 +287,8 @@ Peers that all lag, while the router does not, still lower the estimate.
 |---|---|---|
 | `RelaySampler.isSampleUrgent` | The backoff alone, also with early refreshes from 500 ms | `ErasedFloodfillsTest` with 4 floodfills builds no tunnel. |
 | `AttemptScheduler.limitBackoffMillis` | A backoff of at most half of the remaining time | `PublishCostTest` has 6 attempts for 5, and `LookupOverloadTest` 120 answers a second for 143. |
+
+## The start of promise 3 after an erased disk
+
+A reader who did not write it accepted the change for seeds 114218 and 153066. An erased floodfill knows only the founders, and a table from fewer than 3 of
+them would let one choose its peers, so no router could meet the former wording. The test shows that the check resumes 60 s after the third founder returns.

@@ -56,7 +56,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private Cancellable saveTimer = Cancellable.NONE;
     private int progress;
 
-    /** The groups of the latest read. It stays one if the table then expires or the clock loses its verification. */
+    /** The groups of the latest read. It stays one if replicas then claim newer versions, the table expires or the clock steps. */
     private @Nullable ReplicaGroups readGroups;
 
     /** Whether a quorum has answered with an older version than the identity has seen. */
@@ -181,7 +181,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         ReplicaGroups groups = getGroups();
         ReadTally.Strength strength = tally.getStrength(groups);
         boolean finished = strength == ReadTally.Strength.NONE
-                ? readGroups != null && tally.isRead(readGroups) && tryFinishRead(readGroups, ReadTally.Strength.READ)
+                ? readGroups != null && tryFinishRead(readGroups, ReadTally.Strength.READ)
                 : tryFinishRead(groups, strength);
         if (finished) {
             return;
@@ -231,7 +231,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     /** Returns false if the read lacks a live version that an earlier lookup saw, and that a retry may find. */
     private boolean tryFinishRead(ReplicaGroups groups, ReadTally.Strength strength) {
-        assert tally.isRead(groups);
+        assert groups.equals(readGroups) || tally.isRead(groups);
         boolean confirmed = strength == ReadTally.Strength.CONFIRMED_READ;
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
         rolledBack = isRolledBack();
