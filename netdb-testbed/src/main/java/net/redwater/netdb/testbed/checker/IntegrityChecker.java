@@ -73,15 +73,17 @@ final class IntegrityChecker {
                 .filter(Objects::nonNull);
     }
 
-    /** Returns a publish of the version of {@code lookup}, unless its router may have signed that version again after a disk loss. */
+    /** Returns a publish of the version of {@code lookup}, unless its router may have signed that version twice, around a disk loss. */
     private @Nullable Operation findConflictingPublish(Operation lookup, KeyHistory key) {
         Operation publish = key.findPublish(lookup.version());
         boolean mayBeTied = publish != null
                 && key.streamPublishes()
-                        .anyMatch(later -> later.routerIndex() == publish.routerIndex()
-                                && truth.getRouter(later.routerIndex())
-                                        .losesDisk(publish.startMicros(), later.startMicros())
-                                && mayHaveSignedAgain(later, lookup, key));
+                        .anyMatch(other -> other.routerIndex() == publish.routerIndex()
+                                && truth.getRouter(other.routerIndex())
+                                        .losesDisk(
+                                                Math.min(publish.startMicros(), other.startMicros()),
+                                                Math.max(publish.startMicros(), other.startMicros()))
+                                && mayHaveSignedAgain(other, lookup, key));
         return mayBeTied ? null : publish;
     }
 

@@ -123,6 +123,18 @@ class IntegrityCheckerTest {
         assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void acceptsAnUnrecordedSignatureOfAVersionThatIsSignedAgainAfterADiskLoss(
+            boolean losesDisk, int expectedViolationCount) {
+        run.addFailedPublish(15, newVersion - 500);
+        run.addFault(
+                losesDisk ? FaultInterval.Kind.DISK_LOSS : FaultInterval.Kind.CRASHED, 25, 27, SyntheticRun.PUBLISHER);
+        run.addFailedPublish(30, newVersion + 1);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
+    }
+
     @Test
     void rejectsASecondSignatureOfARecordedVersionAfterTheDiskLossOfAnotherRouter() {
         run.addFailedPublish(11, newVersion + 1);
