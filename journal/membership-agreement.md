@@ -69,3 +69,31 @@ entries may now stay tied once every voter's roster is known.
 A poll stopped downloading once under 5% of the entries were undecided. With one lying seed and two honest ones in different
 slots, the liar could keep 5% of the floodfills out of a new router's first table. An undecided entry now needs at least two
 known opponents. Otherwise the router downloads more rosters, and then asks the floodfills themselves.
+
+## A removal by a minority (not fixed)
+
+Seed 266461 on `feed4dfc` fails 6 lookups 20 to 30 s after 6 of a key's closest return from a suspend of 63 s. Half of both groups
+answer `NOT_READY`, which looked like a slow catch-up. No gap is involved: those floodfills are no replicas of the key in their own tables.
+
+| Time, s | Event |
+|---|---|
+| 67.08 | Floodfills 15 and 21 send their final probes, which fail. |
+| 67.17 | The 6 resume. The other 26 send their final probes from 67.22 s on, and keep them. |
+| 71.08 | Only 15 and 21 remove the 6. Their own lookups now go to successors that do not know of any removal. |
+| 71.7, 74.6 | Their polls show all 6 entries. `RosterMaintainer.filterPollResult` waits for a second poll. |
+| 94.5, 96.4 | The second polls restore the entries. |
+
+So a floodfill reads in a table that only it has, for up to two poll intervals (50 s). Its lookups fail if the remaining replicas of a key make no read.
+This needs several replicas of one key that return within the second over which the final probes are spread, early enough for a majority to keep them. Of 9
+durations from 63.2 to 64.1 s, the 3 from 63.416 to 63.6 s fail. It is a violation of promise 1, and the checker does not excuse it.
+
+| Option | Result |
+|---|---|
+| Probe removed members 2 s after the slot. If one answers, poll 15 at once and adopt its entry from that one poll. | A prototype passes all 9 durations. Rejected for now, because of the hazard below. |
+| Make the second poll follow the first sooner | Not built. The first may still come 25 s after the removal, so it would pass this seed only by the phase of its polls. |
+| Let a reader fall back on its previous table | Not built. It leaves the votes alone, but each reply must be counted in two tables, and the read lease must hold for the previous one. |
+
+The hazard was found by reasoning, not in a run. A returned floodfill learns that it may have been removed from a poll that starts at least 4.5 s after its return
+(`LocalRoster.isRemovalPossible`), and refuses stores if its entry is disputed. That relies on the removal staying visible until then. If the
+removers restore the entry after 2 s, the poll can miss the dispute, while a router that polled in those 2 s reads in the table without
+the entry. Saves would then count a floodfill that this reader has removed (R8). A fix must keep the removal visible for that poll, also when it is slow or repeated.
