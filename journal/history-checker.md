@@ -82,3 +82,18 @@ Seeds 1 to 500 on the routers of `43cc509`, with all changes together:
 | After | 414; 177 (3 of 7 replicas are new, and 1 has crashed); 494 (the reader is cut off with all 8 closest, and 6 of them restart there) |
 
 Among seeds 501 to 1,500, three more failed than the [earlier exploration](random-scenarios.md) lists: 662, 750 and 1230.
+
+## Review: a version signed before and after a disk loss
+
+An independent model review of "Accept an unrecorded signature whose version is signed again after a disk loss". **The checker was wrong,
+and the new rule was slightly too wide.**
+
+In seed 261666 a publish signs version ...437 at 91.7 s, a tie with the previous process, and signs ...438 at 92.8 s (R1). It is abandoned in a
+crash, so the history has only ...437. The router restarts with an empty disk and signs ...438 with another body at 94.8 s. Readers get ...438
+with the checksum of the first body. The owner published that version and content, so promise 2 holds.
+
+The rule still needs the same router, a failed publish with the returned body that began before the lookup ended, and a version that R1
+prescribes for it. But its interval included a disk loss that ended in the microsecond in which the earlier publish began, and simulated publishers
+do start at their restart. That loss precedes both publishes, so it excused one process that signs a version twice. The interval now excludes it,
+in both orders. `IntegrityCheckerTest.requiresTheUnrecordedBodyAndADiskLossBetweenBothPublishes` fails without that, and also rejects another
+body and a loss after both publishes.

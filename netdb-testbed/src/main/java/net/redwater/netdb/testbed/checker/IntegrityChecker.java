@@ -78,13 +78,17 @@ final class IntegrityChecker {
         Operation publish = key.findPublish(lookup.version());
         boolean mayBeTied = publish != null
                 && key.streamPublishes()
-                        .anyMatch(other -> other.routerIndex() == publish.routerIndex()
-                                && truth.getRouter(other.routerIndex())
-                                        .losesDisk(
-                                                Math.min(publish.startMicros(), other.startMicros()),
-                                                Math.max(publish.startMicros(), other.startMicros()))
-                                && mayHaveSignedAgain(other, lookup, key));
+                        .anyMatch(other -> isDiskLostBetween(publish, other) && mayHaveSignedAgain(other, lookup, key));
         return mayBeTied ? null : publish;
+    }
+
+    /** Returns whether one router began both publishes, in either order, and restarted with a replaced disk between them. */
+    private boolean isDiskLostBetween(Operation publish, Operation other) {
+        // A publish may start in the microsecond of a restart. That disk loss precedes it.
+        long fromMicros = Math.min(publish.startMicros(), other.startMicros()) + 1;
+        long untilMicros = Math.max(publish.startMicros(), other.startMicros());
+        return other.routerIndex() == publish.routerIndex()
+                && truth.getRouter(publish.routerIndex()).losesDisk(fromMicros, untilMicros);
     }
 
     private @Nullable String findProblem(Operation lookup, KeyHistory key, @Nullable Operation publish) {

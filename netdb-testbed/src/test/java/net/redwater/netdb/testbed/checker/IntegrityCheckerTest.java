@@ -135,6 +135,17 @@ class IntegrityCheckerTest {
         assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"15, -500, 1", "18, -500, 0", "19, -500, 1", "18, -499, 1"})
+    void requiresTheUnrecordedBodyAndADiskLossBetweenBothPublishes(
+            int restartSecond, long bodyVersionOffset, int expectedViolationCount) {
+        run.addFailedPublish(15, newVersion - 500);
+        run.addFailedPublish(18, newVersion + 1);
+        run.addFault(FaultInterval.Kind.DISK_LOSS, restartSecond - 0.5, restartSecond, SyntheticRun.PUBLISHER);
+        addLookupOfUnknownVersion(newVersion + 1, newVersion + bodyVersionOffset);
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
+    }
+
     @Test
     void rejectsASecondSignatureOfARecordedVersionAfterTheDiskLossOfAnotherRouter() {
         run.addFailedPublish(11, newVersion + 1);
