@@ -169,7 +169,10 @@ final class GroundTruth {
         long rightCount = side.stream()
                 .filter(floodfill -> !floodfill.hasWrongClock(correctionMicros, correctionMicros))
                 .count();
-        return router.findCutOffTime(timeMicros, timeMicros) <= correctionMicros
+        long cutOffMicros = router.findCutOffTime(timeMicros, timeMicros);
+        // A process that was cut off before the error began has not adopted it, and returns to its last verified time.
+        return cutOffMicros <= correctionMicros
+                && Math.max(cutOffMicros, getProcessStartMicros(router, timeMicros)) >= fault.fromMicros()
                 && 2 * side.size() <= table.size()
                 && 3 * rightCount <= table.size();
     }
@@ -206,7 +209,9 @@ final class GroundTruth {
 
     /** Returns whether the publisher's and the reader's clock errors, each within the skew, date the record beyond it for that reader. */
     boolean isFutureDatedByToleratedErrors(Operation publish, Operation lookup) {
-        return publish.getStartWallTimeMillis() > lookup.getStartWallTimeMillis() + clockBounds.maxErrorMillis()
+        // The reader cannot have received the record before it was signed.
+        long readerMillis = Math.max(lookup.startMicros(), publish.startMicros()) / 1000 + lookup.clockOffsetMillis();
+        return publish.getStartWallTimeMillis() > readerMillis + clockBounds.maxErrorMillis()
                 && Stream.of(publish, lookup)
                         .noneMatch(operation -> getRouter(operation.routerIndex())
                                 .hasWrongClock(operation.startMicros(), operation.endMicros()));

@@ -112,7 +112,7 @@ class ClockRulesTest {
 
     /** The reader and the key's replicas are cut off, after 3 of those have shared a wrong clock with further floodfills until 30 s. */
     @ParameterizedTest
-    @CsvSource({"12, 29, 0", "11, 29, 1", "12, 40, 1"})
+    @CsvSource({"12, 29, 0", "11, 29, 1", "12, 40, 1", "12, 5, 1"})
     void excusesReplicasThatAreCutOffWhenTheErrorOfAMajorityIsCorrected(
             int steppedCount, int partitionSecond, int expectedViolationCount) {
         run.addSave(1, true);

@@ -64,17 +64,19 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
-    /** A publisher's tolerated error cannot be set here, so the reader's goes beyond the skew without being a fault. */
+    /** The publisher's clock is 40 s ahead when it signs at 20 s. */
     @ParameterizedTest
-    @CsvSource({"-90, false, 0", "-50, false, 1", "-90, true, 1"})
+    @CsvSource({"-30, false, 22, 0", "-30, false, 31, 1", "-30, true, 22, 1", "-30, false, 15, 0", "-18, false, 15, 1"})
     void toleratedErrorsExcuseAFailureOnlyIfTheyAddUpToMoreThanTheSkew(
-            int readerOffsetSeconds, boolean publisherClockWrong, int violationCount) {
+            int readerOffsetSeconds, boolean publisherClockWrong, int lookupSecond, int violationCount) {
+        run.addSave(1, true);
         if (publisherClockWrong) {
             run.addFault(FaultInterval.Kind.WRONG_CLOCK, 10, 30, SyntheticRun.PUBLISHER);
         }
+        run.setClockOffset(SyntheticRun.PUBLISHER, 40);
         run.addSave(20, true);
         run.setReaderClockOffset(readerOffsetSeconds);
-        run.addLookup(22, UNAVAILABLE);
+        run.addLookup(SyntheticRecords.KEY, lookupSecond, lookupSecond + 9, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
