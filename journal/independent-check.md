@@ -195,6 +195,52 @@ made with `widen_readers`, which skips the host's lookup. On `153d6e8` that vers
 
 Of the ten earlier schedules, only `kills` has run on the fixes (`2452f5a`). It passed.
 
+## All 18 schedules on one commit
+
+A model that wrote none of the code ran them on `3fa850d2`, once each, with `--seed 9 --jobs 6`, in 13 minutes. The six devnets and several builds shared
+32 cores, at load averages of up to 171. There were 21,930 saves and 342,200 lookups of services, with **no wrong answer and no lost record**. Five schedules failed.
+
+| Schedule | Saves | Service lookups | Inside promise 1's precondition | `BUSY` or `UNAVAILABLE`, all outside it | Result |
+|---|---|---|---|---|---|
+| `removed-replicas` | 1,946 | 31,772 | 28,970 | 724 | **Fail:** 3 late calls |
+| `lost-disks` | 1,101 | 22,599 | 18,274 | 114 | Pass |
+| `hidden-saves` | 1,086 | 23,258 | 19,762 | 104 | Pass |
+| `clock-steps` | 1,663 | 33,020 | 25,565 | 590 | Pass |
+| `clocks-paused` | 712 | 5,940 | 5,048 | 29 | Pass |
+| `clocks-cut-off` | 768 | 5,586 | 4,482 | 27 | Pass |
+| `clocks-disputed` | 723 | 4,034 | 3,320 | 24 | Pass |
+| `clocks-with-reader` | 782 | 7,992 | 5,384 | 51 | **Fail:** 2 late calls |
+| `rollbacks` | 909 | 9,298 | 6,730 | 83 | Pass |
+| `retired-key` | 560 | 5,219 | 3,360 | 248 | **Fail:** 54 of 366 publishes |
+| `stolen-keys` | 2,015 | 23,333 | 17,702 | 0 | Pass |
+| `private-services` | 1,696 | 7,361 | 6,654 | 0 | Pass |
+| `kills` | 1,320 | 19,711 | 17,243 | 16 | Pass |
+| `restores` | 1,006 | 18,690 | 13,328 | 16 | **Fail:** 2 late calls |
+| `partitions` | 1,214 | 15,989 | 11,681 | 126 | Pass |
+| `removal` | 2,086 | 44,478 | 37,027 | 0 | Pass |
+| `overload` | 852 | 35,056 | 21,108 | 184 | **Fail:** 25 late calls |
+| `forgeries` | 1,491 | 28,864 | 26,973 | 0 | Pass |
+
+### The late calls
+
+32 of 386,401 calls took over 10 s. An operation times out at 9.3 s and the router's API at 9.8 s, so each lost at least 0.2 s outside those timers.
+We infer that processes waited for a core. The routers' logs show no lag, and no schedule was repeated on an idle machine, so a defect is not excluded.
+
+| Schedule | Duration | Evidence |
+|---|---|---|
+| `removed-replicas` | 10.04 to 10.05 s | No call of any router ended for 0.35 and 0.58 s in the 2 s before. The 931 calls of over 9.2 s have a median of 9.31 s. |
+| `clocks-with-reader` | 10.33 to 10.34 s | Both are of one reader that had restarted 14 s earlier. It returned nothing for the preceding 0.85 s. |
+| `restores` | 10.27 to 10.41 s | Both began 2 s before their restarted router's API first replied, while all 19 JVMs started. |
+| `overload` | 10.04 to 11.02 s | They ended on 7 routers within 3.5 s, just after 8 JVMs had restarted. The tool's own snapshot took 6 s then, instead of 0.1. |
+
+### The failed publishes
+
+All 54 are of 4 keys, each with the 6 emptied floodfills among its 8 closest. They began from 21 s after the kill until 7 s before the 4 paused floodfills returned,
+and none failed afterwards. Those replicas had no source, so no lookup succeeded, and since `1ec7da50` they acknowledge no conditional renewal.
+
+The guarantees count such a replica as faulty, whereas `check_publish_is_saved` counts it as available once its API replies. So the check demands more than is promised, and
+passed earlier by saves that no lookup could return. It is unchanged, and `retired-key` will fail until it is replaced. The cost is real: those services cannot renew during the outage.
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |

@@ -292,3 +292,26 @@ Peers that all lag, while the router does not, still lower the estimate.
 
 A reader who did not write it accepted the change for seeds 114218 and 153066. An erased floodfill knows only the founders, and a table from fewer than 3 of
 them would let one choose its peers, so no router could meet the former wording. The test shows that the check resumes 60 s after the third founder returns.
+
+## The sixth review
+
+A model that had written none of these changes reviewed them on `3fa850d2`. It wrote the two corrections, so those have had no review.
+
+| Change | Verdict |
+|---|---|
+| The excuse for two tolerated clock errors | Forced: the reader must refuse such a record, and the clocks differ by more than promise 1 allows. It excuses no answer. **It was too wide:** it compared a publish with the start of an earlier lookup, which excused clocks only 51 s apart. It now takes the reader's time at the signature, and its test sets both errors. It still goes by the publisher's system clock, although the floodfills' median may have corrected the date. |
+| The excuse for replicas that cannot verify a corrected clock | Forced for a router that adopted the error, and it excuses no answer. **It was too wide:** it also covered routers that were cut off before the error began. In a simulation, 8 such floodfills of 24 verified their clocks 8 s after the correction, without the others. They are no longer excused unless they restarted. Seed 55980 still passes. |
+| `RelayOverloadTest` | As strict for the new rule: no build is refused at a short queue, and a full relay refuses. The old assertion, that builds are refused before requests, was a design rule that is now deleted, at 14% more `BUSY` lookups in [surges](overlapping-publishes.md#builds). No test fixes the threshold between the two loads. |
+| `ProxyFallbackTest` | Stricter for the closest group: exactly 3 in two lookups, for 3 to 6 in one. The seniors that it now permits are counted exactly, and a new test needs them. |
+| `UplinkRateEstimatorTest` | Stricter: 500 ms for 600, with the same load and seed. 11 of 100 other seeds exceed it. |
+| `SlowPathTest` | Stricter: exactly one `UNAVAILABLE` from 5 s of delay and none below, for up to two failures of any kind. |
+
+### Wrong answers in the product
+
+The same review read the product's changes since `2b50350f`, and reproduced three wrong answers on `3fa850d2`. It found no false `SAVED` in shared stores, no lost record and no leak.
+
+| Case | Result | Earlier commits |
+|---|---|---|
+| A version inherits a publish time 57 s ahead, 13 s after a rotation, so it is not stored in the former epoch. A reader is 25 s behind. | A confirmed stale record after a `SAVED` | `153d6e8` and `2b50350f` return the new version. |
+| A reader's clock steps by 25 s, and then by 55 s. Its wall time stays within the skew of its system clock, so that clock alone decides expiry. | A confirmed `NOT_FOUND` for a record with 75 s to live | `2b50350f` has it, and `153d6e8` does not. |
+| Sybils own the closest group and serve a version that expires during the lookup, while the seniors give no answer that counts. The kept read skips the seniors' quorum for a denial. | An unconfirmed `NOT_FOUND` | `2b50350f` gives `UNAVAILABLE`. |
