@@ -7,6 +7,8 @@ import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -121,6 +123,30 @@ class HostileClosestGroupTest {
         }
 
         assertThat(fixture.publish(2).getServedRecord()).isNull();
+    }
+
+    @Test
+    void sybilsAloneCannotDenyARecordWithAVersionThatExpiresDuringTheLookup() {
+        SignedRecord oldRecord =
+                fixture.records.signAt(fixture.getWallMillis() - TestRecords.PARAMETERS.serviceLifetimeMillis() + 3000);
+        sybils.forEach(sybil -> sybil.serveRecord(oldRecord));
+        crashSeniors(8);
+        // An unbacked claim keeps the lookup from ending before its timeout.
+        seniors.get(0).restart();
+        seniors.get(0)
+                .handlerOverrides
+                .put(
+                        RequestType.LOOKUP,
+                        request -> request.reply(
+                                new DirectoryReply.Answer(
+                                                fixture.records
+                                                        .signAt(fixture.getWallMillis())
+                                                        .getStamp(),
+                                                fixture.getWallMillis())
+                                        .encode(),
+                                null));
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
     }
 
     private void overrideLookups(RequestHandler handler) {
