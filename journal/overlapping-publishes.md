@@ -60,4 +60,5 @@ None lowers the number of failing seeds, so none justifies its constants.
 ## A rising price
 
 In seed 240595 a small store filled up, and its price rose from 8 to 17 bits within one call. The doubled margin then needed 22 bits, which outlasted the
-call. Giving the margin up after 1 s did not help. The solver now reports one bit above the price, and searches for the margin during that attempt.
+call. Giving the margin up after 1 s did not help. Reporting one bit above the price at once, and searching for the margin during that attempt, fixed the seed
+(commit `e9bd4359`), but cost a fourth attempt in `BusyClientTest`. Waiting 200 ms first failed the seed again. The solver is unchanged.

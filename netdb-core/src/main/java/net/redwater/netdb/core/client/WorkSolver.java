@@ -16,11 +16,6 @@ final class WorkSolver {
     private final Runnable solutionListener;
     private StoreQuery query;
     private int solvedBits;
-
-    /** The bits of the solution that the listener has last been told of, and those that it awaits. */
-    private int reportedBits;
-
-    private int awaitedBits;
     private int targetBits;
     private int marginBits = 1;
     private long lastNonce;
@@ -38,21 +33,19 @@ final class WorkSolver {
     }
 
     /**
-     * Unless {@code priceBits} is already paid, reports a solution of one bit more, because the price may rise until the next attempt
-     * arrives. The search continues during that attempt, for a margin that doubles whenever the price has overtaken a solution.
+     * Unless {@code priceBits} is already paid, searches for more, because the price may rise until the next attempt arrives. The
+     * margin doubles whenever the price has overtaken a solution.
      */
     void solvePrice(int priceBits) {
-        if (priceBits > reportedBits) {
-            marginBits *= reportedBits > 0 && !isSolving() ? 2 : 1;
-            awaitedBits = Math.min(priceBits + 1, ProofOfWork.MAX_BITS);
+        if (priceBits > solvedBits) {
+            marginBits *= solvedBits > 0 && !isSolving() ? 2 : 1;
             targetBits = Math.min(priceBits + marginBits, ProofOfWork.MAX_BITS);
             scheduleSlice();
         }
     }
 
-    /** Returns whether the listener awaits a solution. */
     boolean isSolving() {
-        return reportedBits < awaitedBits;
+        return solvedBits < targetBits;
     }
 
     void stop() {
@@ -66,18 +59,16 @@ final class WorkSolver {
 
     private void runSlice() {
         ProofOfWork work = new ProofOfWork(environment.crypto(), query.routingKey(), query.stamp());
-        for (int count = 0; count < HASHES_PER_SLICE && solvedBits < targetBits; count++) {
+        for (int count = 0; count < HASHES_PER_SLICE && isSolving(); count++) {
             int bits = work.countBits(++lastNonce);
             if (bits > solvedBits) {
                 solvedBits = bits;
                 query = new StoreQuery(query.routingKey(), query.stamp(), lastNonce);
             }
         }
-        if (solvedBits < targetBits) {
+        if (isSolving()) {
             scheduleSlice();
-        }
-        if (isSolving() && solvedBits >= awaitedBits) {
-            reportedBits = solvedBits;
+        } else {
             solutionListener.run();
         }
     }
