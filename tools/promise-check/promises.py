@@ -14,6 +14,7 @@ from preconditions import (
     find_faulty_routers,
     find_partition,
     find_replaced_stores,
+    find_replicas_without_source,
     find_unhealthy_routers,
     find_unlisted_routers,
     is_confined_to_partition,
@@ -164,13 +165,17 @@ def check_missing_key_is_absent(history: History) -> Iterator[Verdict]:
 
 
 def check_publish_is_saved(history: History) -> Iterator[Verdict]:
-    """A publish succeeds while under a third of each group are faulty or removed."""
+    """A publish succeeds while under a third of each group are faulty, removed or
+    without a source."""
     for publish in history.publishes:
         if publish.uses_retired_key:
             continue
-        unlisted = find_unlisted_routers(history, publish.start_time)
+        excluded = find_unlisted_routers(history, publish.start_time)
         end_time = publish.end_time + PUBLISH_HORIZON_SECONDS
-        if are_both_groups_available(history, publish, end_time, unlisted):
+        placements = history.find_placements(publish.key, publish.start_time, end_time)
+        for placement in placements:
+            excluded |= find_replicas_without_source(history, publish, placement)
+        if are_both_groups_available(history, publish, end_time, excluded):
             yield Verdict(publish.status == "SAVED", (publish,))
 
 
