@@ -181,7 +181,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         ReplicaGroups groups = getGroups();
         ReadTally.Strength strength = tally.getStrength(groups);
         boolean finished = strength == ReadTally.Strength.NONE
-                ? readGroups != null && tryFinishRead(readGroups, ReadTally.Strength.READ)
+                ? readGroups != null
+                        && tally.isResultPlausible(readGroups)
+                        && tryFinishRead(readGroups, ReadTally.Strength.READ)
                 : tryFinishRead(groups, strength);
         if (finished) {
             return;

@@ -119,10 +119,13 @@ final class ReadTally {
                     QuorumPolicy.getGroupReadQuorum(groups.closest()).isMet(isCounted);
             return closestAnswered ? Strength.BOTH_GROUPS_READ : Strength.SENIOR_READ;
         }
-        // Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves.
-        boolean plausible =
-                hasLiveRecord() || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(isCounted);
-        return plausible && isRead(groups) ? Strength.READ : Strength.NONE;
+        return isResultPlausible(groups) && isRead(groups) ? Strength.READ : Strength.NONE;
+    }
+
+    /** Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves. */
+    boolean isResultPlausible(ReplicaGroups groups) {
+        return hasLiveRecord()
+                || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(member -> isAnswerCounted(groups, member));
     }
 
     boolean isRead(ReplicaGroups groups) {

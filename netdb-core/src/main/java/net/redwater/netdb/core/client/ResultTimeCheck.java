@@ -48,7 +48,7 @@ final class ResultTimeCheck {
     /** The system clock decides expiry (promise 2). If it differs from the wall time by more than the skew, both must agree. */
     private OperationResult checkRecord(OperationResult.Found found) {
         RecordBody body = findLivePart(found, clock.getSystemTimeMillis());
-        if (getExcessOffsetMillis() != 0) {
+        if (getExcessOffsetMillis() != 0 || (body == null && getOffsetMillis() > 0)) {
             RecordBody wallBody = findLivePart(found, clock.getWallTimeMillis());
             if ((body == null) != (wallBody == null)) {
                 return createFailure(body == null ? "the record has expired only by" : "the record is live only by");

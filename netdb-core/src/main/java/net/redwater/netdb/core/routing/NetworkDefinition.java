@@ -33,7 +33,9 @@ public record NetworkDefinition(
     /** Returns the routing key of every epoch in which a reader may need {@code record} (R3), oldest first. */
     public List<RoutingKey> getRoutingKeys(CryptoSuite crypto, SignedRecord record) {
         RecordHeader header = record.getHeader();
-        long startMillis = header.publishTimeMillis() - parameters.maxClockSkewMillis();
+        // A version may inherit a publish time that is one skew ahead of its signer, and a reader may be another
+        // behind.
+        long startMillis = header.publishTimeMillis() - 2 * parameters.maxClockSkewMillis();
         long endMillis = header.publishTimeMillis()
                 + parameters.getLifetimeMillis(header.type())
                 + parameters.maxClockSkewMillis();

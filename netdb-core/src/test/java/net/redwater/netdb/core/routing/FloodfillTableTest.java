@@ -110,7 +110,7 @@ class FloodfillTableTest {
         Function<Integer, Integer> countKeys = secondsAfterRotation -> network.getRoutingKeys(
                         records.crypto, records.signAt(100 * dayMillis + secondsAfterRotation * 1000L))
                 .size();
-        assertThat(Stream.of(-721, -720, 59, 60).map(countKeys)).containsExactly(1, 2, 2, 1);
+        assertThat(Stream.of(-721, -720, 119, 120).map(countKeys)).containsExactly(1, 2, 2, 1);
     }
 
     private static long generatePosition(SplittableRandom random) {
