@@ -51,7 +51,7 @@ public final class DirectoryClient {
     private Cancellable startLookup(
             LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
         VersionMemory.Slot versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
-        ResultTimeCheck timeCheck = new ResultTimeCheck(context, target.getKey(), versionSlot);
+        ResultTimeCheck timeCheck = new ResultTimeCheck(context, target, versionSlot);
         LookupOperation operation = new LookupOperation(
                 context,
                 target,

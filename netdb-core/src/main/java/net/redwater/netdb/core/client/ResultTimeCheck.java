@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.client;
 
+import java.util.function.LongPredicate;
+import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Clock;
@@ -16,11 +18,13 @@ final class ResultTimeCheck {
     private final RecordKey key;
     private final VersionMemory.Slot versionSlot;
     private final long startWallMillis;
+    private final long retentionMillis;
 
-    ResultTimeCheck(ClientContext context, RecordKey key, VersionMemory.Slot versionSlot) {
+    ResultTimeCheck(ClientContext context, LookupTarget target, VersionMemory.Slot versionSlot) {
         this.context = context;
-        this.key = key;
         this.versionSlot = versionSlot;
+        key = target.getKey();
+        retentionMillis = context.network().parameters().getRetentionMillis(target.getRecordType());
         clock = context.environment().clock();
         startWallMillis = clock.getWallTimeMillis();
     }
@@ -56,10 +60,11 @@ final class ResultTimeCheck {
             body = getExcessOffsetMillis() < 0 ? wallBody : body;
         }
         // A service whose entry points have all expired is as unreachable as one whose record has.
-        return checkEpoch(
-                body == null
-                        ? new OperationResult.NotFound(found.confirmed())
-                        : new OperationResult.Found(found.record(), body, found.confirmed()));
+        return body == null
+                ? checkFormerTime(
+                        new OperationResult.NotFound(found.confirmed()),
+                        timeMillis -> findLivePart(found, timeMillis) != null)
+                : checkEpoch(new OperationResult.Found(found.record(), body, found.confirmed()));
     }
 
     private static @Nullable RecordBody findLivePart(OperationResult.Found found, long timeMillis) {
@@ -70,11 +75,22 @@ final class ResultTimeCheck {
 
     private OperationResult checkAbsence(OperationResult.NotFound notFound) {
         // A lookup saves the newest version before it ends (R2), also an expired one.
-        return getOffsetMillis() < 0
-                        && clock.getSystemTimeMillis()
-                                < versionSlot.getHighestVersion().liveUntilMillis()
+        long liveUntilMillis = versionSlot.getHighestVersion().liveUntilMillis();
+        return getOffsetMillis() < 0 && clock.getSystemTimeMillis() < liveUntilMillis
                 ? createFailure("the record is live only by")
-                : checkEpoch(notFound);
+                : checkFormerTime(notFound, timeMillis -> timeMillis < liveUntilMillis);
+    }
+
+    /** A forward step of most clocks may be undone, or have been already, so an absence must also hold by the time before it. */
+    private OperationResult checkFormerTime(OperationResult.NotFound notFound, LongPredicate isLiveAt) {
+        long advanceMillis = clock.getRecentAdjustmentMillis(retentionMillis);
+        if (advanceMillis > getMaxSkewMillis()
+                && (isLiveAt.test(clock.getWallTimeMillis() - advanceMillis)
+                        || compareEpochs(getMaxSkewMillis() - advanceMillis) < 0)) {
+            return new OperationResult.Unavailable("the network's time has advanced by " + advanceMillis / 1000
+                    + " s, and the record may be live by the former time");
+        }
+        return checkEpoch(notFound);
     }
 
     /** A newer version may be in a later epoch only, but never in an earlier one only (R3). */

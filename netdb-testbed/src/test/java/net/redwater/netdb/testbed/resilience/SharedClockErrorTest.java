@@ -141,6 +141,18 @@ class SharedClockErrorTest {
         assertNoWrongAnswerFor(20_000);
     }
 
+    /** By the shorter step the record has expired, and by the longer one the key is in another epoch. */
+    @ParameterizedTest
+    @ValueSource(longs = {15 * MINUTE_MILLIS, 48 * HOUR_MILLIS})
+    void forwardStepOfAllClocksGivesNoNotFoundForOneRetention(long stepMillis) {
+        stepClocks(network.getRouters(), stepMillis);
+        network.advanceTime(MINUTE_MILLIS);
+        assertUnavailable(reader.lookup(service.address()), "may be live by the former time");
+
+        network.advanceTime(13 * MINUTE_MILLIS);
+        assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.NotFound.class);
+    }
+
     /** The step leads to an epoch in which the record was never stored. A restarted floodfill knows of it only by its records. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
