@@ -1,8 +1,8 @@
 package net.redwater.netdb.router;
 
 import java.util.Optional;
-import java.util.function.Consumer;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RouterRecord;
@@ -41,7 +41,7 @@ final class DuplicateDetector implements Interceptors {
 
     /** A publish may sign again with a higher version, so that is unknown until the latest publish is saved. */
     @Override
-    public Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
+    public PublishObserver observeOwnPublish(SignedRecord record) {
         long publishNumber = ++publishCount;
         savedVersion = UNKNOWN_VERSION;
         return result -> {

@@ -63,8 +63,7 @@ public final class ClientFactory {
     }
 
     /** Creates the publisher of the router's own record. {@code observer} gets each record, then its result. */
-    public Publisher createDirectPublisher(
-            Channel directChannel, Function<SignedRecord, Consumer<OperationResult>> observer) {
+    public Publisher createDirectPublisher(Channel directChannel, Function<SignedRecord, PublishObserver> observer) {
         return new Publisher(
                 createContext(new DirectPool(directChannel)),
                 routerIdentity,

@@ -31,7 +31,7 @@ public final class Publisher {
     private final RecordSigner signer;
     private final OperationTracker operations;
     private final OperationGuard guard;
-    private final Function<SignedRecord, Consumer<OperationResult>> observer;
+    private final Function<SignedRecord, PublishObserver> observer;
     private final Backoff backoff;
     private final PendingStores pendingStores = new PendingStores();
     private final Republisher republisher;
@@ -54,7 +54,7 @@ public final class Publisher {
             Identity owner,
             VersionMemory versionMemory,
             RestrictionMemory restrictionMemory,
-            Function<SignedRecord, Consumer<OperationResult>> observer) {
+            Function<SignedRecord, PublishObserver> observer) {
         this.context = context;
         this.owner = owner;
         this.observer = observer;
@@ -81,8 +81,8 @@ public final class Publisher {
     }
 
     /**
-     * Also passes the version to {@code versionListener} when it is signed, which waits for a verified clock. The version in
-     * the result is higher if the replicas showed another record of this owner.
+     * Also passes each version to {@code versionListener} when it is signed. The first waits for a verified clock, and higher
+     * ones follow if the replicas show other records of this owner.
      */
     public void publish(RecordBody body, LongConsumer versionListener, Consumer<OperationResult> callback) {
         new Publish(body, ReaderPolicy.WIDEN, versionListener, callback).start();
@@ -207,6 +207,7 @@ public final class Publisher {
 
         private boolean conditional;
         private byte[] encodedBody = new byte[0];
+        private PublishObserver publishObserver = result -> {};
 
         Publish(
                 @Nullable RecordBody body,
@@ -237,7 +238,9 @@ public final class Publisher {
 
         @Override
         public SignedRecord signRecord() {
-            return rememberReaders(signer.signRecord(encodedBody, changesReaders()));
+            SignedRecord record = recordSignature(signer.signRecord(encodedBody, changesReaders()));
+            publishObserver.handleNewVersion(record.getHeader().version());
+            return record;
         }
 
         private void startOperation(Consumer<OperationResult> guardedCallback) {
@@ -251,11 +254,15 @@ public final class Publisher {
                 encodedBody = BodyCodec.encode(
                         context.environment(), owner, Objects.requireNonNull(body.findLivePart(nowMillis)));
             }
-            SignedRecord record =
-                    conditional ? rememberReaders(signer.signConditionalRecord(encodedBody)) : signRecord();
-            versionListener.accept(record.getHeader().version());
-            Consumer<OperationResult> resultCallback =
-                    observer.apply(record).andThen(this::handleResult).andThen(guardedCallback);
+            SignedRecord record = recordSignature(
+                    conditional
+                            ? signer.signConditionalRecord(encodedBody)
+                            : signer.signRecord(encodedBody, changesReaders()));
+            publishObserver = observer.apply(record);
+            Consumer<OperationResult> resultCallback = result -> {
+                handleResult(result);
+                guardedCallback.accept(result);
+            };
             long deadlineMillis = context.getMonotonicMillis() + getRemainingMillis();
             new PublishOperation(context, signer, this, backoff, pendingStores, record, deadlineMillis, resultCallback)
                     .start();
@@ -295,7 +302,8 @@ public final class Publisher {
             return clients != null && !clients.equals(savedClients);
         }
 
-        private SignedRecord rememberReaders(SignedRecord record) {
+        private SignedRecord recordSignature(SignedRecord record) {
+            versionListener.accept(record.getHeader().version());
             if (host != null && body != null) {
                 host.readers().handleSignedRecord(record);
             }
@@ -303,6 +311,7 @@ public final class Publisher {
         }
 
         private void handleResult(OperationResult result) {
+            publishObserver.handleResult(result);
             if (conditional && result instanceof OperationResult.Saved saved) {
                 // A save intersects every earlier one, so no replica has shown a missed change of readers.
                 signer.handleObservedRecord(saved.record());

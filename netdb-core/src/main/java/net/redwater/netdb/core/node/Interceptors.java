@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.node;
 
-import java.util.function.Consumer;
-import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -18,7 +17,7 @@ public interface Interceptors {
     }
 
     /** Receives each record that the router publishes for itself, and returns the consumer of that publish's result. */
-    default Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
+    default PublishObserver observeOwnPublish(SignedRecord record) {
         return result -> {};
     }
 

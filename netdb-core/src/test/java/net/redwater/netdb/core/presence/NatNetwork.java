@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.ExchangeNetwork;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
@@ -57,7 +56,7 @@ final class NatNetwork {
             });
             Interceptors observer = new Interceptors() {
                 @Override
-                public Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
+                public PublishObserver observeOwnPublish(SignedRecord record) {
                     publishedRecord = RouterRecord.decode(record.getBody());
                     return result -> {};
                 }

@@ -18,9 +18,6 @@ final class IntegrityChecker {
     /** How much of its history a killed process can lose. */
     private static final long MAX_UNRECORDED_MICROS = 3_000_000;
 
-    /** The versions that a publisher skips when it may be changing the authorized clients (R1). */
-    private static final int READER_CHANGE_VERSION_COUNT = 32;
-
     private final GroundTruth truth;
     private final boolean publishesMayBeLost;
     private final RouterTimeline reader;
@@ -52,7 +49,7 @@ final class IntegrityChecker {
         Operation publish = key.getPublishes(lookup.version()).stream()
                 .filter(candidate -> hasSameContent(lookup, candidate))
                 .findFirst()
-                .orElseGet(() -> findConflictingPublish(lookup, key));
+                .orElseGet(() -> key.findPublish(lookup.version()));
         String problem = findProblem(lookup, key, publish);
         if (problem == null) {
             newestAnswers.put(lookup.key(), lookup);
@@ -71,24 +68,6 @@ final class IntegrityChecker {
                         ? key.findNewestSave(previous.endMicros())
                         : key.findPublish(previous.version()))
                 .filter(Objects::nonNull);
-    }
-
-    /** Returns a publish of the version of {@code lookup}, unless its router may have signed that version twice, around a disk loss. */
-    private @Nullable Operation findConflictingPublish(Operation lookup, KeyHistory key) {
-        Operation publish = key.findPublish(lookup.version());
-        boolean mayBeTied = publish != null
-                && key.streamPublishes()
-                        .anyMatch(other -> isDiskLostBetween(publish, other) && mayHaveSignedAgain(other, lookup, key));
-        return mayBeTied ? null : publish;
-    }
-
-    /** Returns whether one router began both publishes, in either order, and restarted with a replaced disk between them. */
-    private boolean isDiskLostBetween(Operation publish, Operation other) {
-        // A publish may start in the microsecond of a restart. That disk loss precedes it.
-        long fromMicros = Math.min(publish.startMicros(), other.startMicros()) + 1;
-        long untilMicros = Math.max(publish.startMicros(), other.startMicros());
-        return other.routerIndex() == publish.routerIndex()
-                && truth.getRouter(publish.routerIndex()).losesDisk(fromMicros, untilMicros);
     }
 
     private @Nullable String findProblem(Operation lookup, KeyHistory key, @Nullable Operation publish) {
@@ -123,35 +102,7 @@ final class IntegrityChecker {
     /** Returns whether the owner may have signed the version of {@code lookup}, although it is in no history. */
     private boolean mayBeUnrecorded(Operation lookup, KeyHistory key) {
         Operation previous = key.findPreviousPublish(lookup.version());
-        return previous != null
-                && (key.streamPublishes().anyMatch(publish -> mayHaveSignedAgain(publish, lookup, key))
-                        || (publishesMayBeLost && mayBeLostInCrash(lookup, previous)));
-    }
-
-    /** A publish that is shown a higher version, or another record of its own, signs again (R1). A failure reports only the first version. */
-    private boolean mayHaveSignedAgain(Operation publish, Operation lookup, KeyHistory key) {
-        long allowanceMicros = report.measurement().clockAllowanceMicros();
-        long maxClockVersion = publish.version()
-                + (publish.endMicros() - publish.startMicros())
-                        / 1000
-                        / ServiceKeys.getMillisPerVersion(publish.version())
-                + 1;
-        return publish.outcome().isFailure()
-                && publish.bodyChecksum() == lookup.bodyChecksum()
-                && publish.startMicros() <= lookup.endMicros() + allowanceMicros
-                && key.streamPublishes()
-                        .anyMatch(shown -> !shown.equals(publish)
-                                && shown.version() >= publish.version()
-                                && shown.startMicros() <= publish.endMicros() + allowanceMicros
-                                && (isSuccessor(lookup.version(), shown.version(), maxClockVersion)
-                                        || isSuccessor(
-                                                lookup.version() - READER_CHANGE_VERSION_COUNT,
-                                                shown.version(),
-                                                maxClockVersion)));
-    }
-
-    private static boolean isSuccessor(long version, long shownVersion, long maxClockVersion) {
-        return version > shownVersion && version <= Math.max(shownVersion + 1, maxClockVersion);
+        return publishesMayBeLost && previous != null && mayBeLostInCrash(lookup, previous);
     }
 
     /** Versions follow the clock (R1), so the distance from {@code previous} tells when the version was signed. */

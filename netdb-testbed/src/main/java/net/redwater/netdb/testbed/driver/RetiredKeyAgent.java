@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.driver;
 
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -60,12 +61,16 @@ final class RetiredKeyAgent {
                         timeline.toMicros(millis),
                         body,
                         (versionListener, callback) -> {
-                            // Identifies the delegation in the history, even if the publish is rejected before it is
-                            // signed.
-                            versionListener.accept(
-                                    Objects.requireNonNull(key.delegation()).getMinVersion());
-                            publisher.publish(
-                                    body, versionListener, callback.andThen(context.publishCounts::countResult));
+                            AtomicBoolean signed = new AtomicBoolean();
+                            publisher.publish(body, versionListener.andThen(version -> signed.set(true)), result -> {
+                                if (!signed.get()) {
+                                    // Identifies the delegation in the history.
+                                    versionListener.accept(Objects.requireNonNull(key.delegation())
+                                            .getMinVersion());
+                                }
+                                callback.accept(result);
+                                context.publishCounts.countResult(result);
+                            });
                         });
         publisher.close();
     }

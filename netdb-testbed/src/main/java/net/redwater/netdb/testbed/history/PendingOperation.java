@@ -27,10 +27,11 @@ final class PendingOperation {
 
     void setVersion(long version) {
         this.version = version;
+        expiresAtMillis = 0;
     }
 
-    boolean isSupersededBy(SignedRecord record) {
-        return version != 0 && version < record.getStamp().version();
+    boolean hasVersion() {
+        return version != 0;
     }
 
     void setRecord(SignedRecord record) {

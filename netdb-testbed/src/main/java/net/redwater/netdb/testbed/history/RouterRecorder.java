@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
@@ -85,8 +86,8 @@ public final class RouterRecorder implements NodeObserver {
             }
 
             @Override
-            public Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
-                return beginOwnPublish(record).andThen(interceptors.observeOwnPublish(record));
+            public PublishObserver observeOwnPublish(SignedRecord record) {
+                return beginOwnPublish(record, interceptors.observeOwnPublish(record));
             }
 
             @Override
@@ -109,7 +110,7 @@ public final class RouterRecorder implements NodeObserver {
     }
 
     /**
-     * Runs and records {@code publish}, which takes the callbacks for its version and for its result.
+     * Runs and records {@code publish}, which takes the callbacks for its versions and for its result.
      * Lookups must return {@code body} exactly, so its entry points need explicit expiries.
      */
     public void recordPublish(
@@ -120,7 +121,7 @@ public final class RouterRecorder implements NodeObserver {
         PendingOperation operation = beginOperation(publishes, key, scheduledMicros);
         operation.setBody(body.encode());
         publish.accept(
-                operation::setVersion,
+                version -> recordVersion(operation, version),
                 anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result)));
     }
 
@@ -213,11 +214,31 @@ public final class RouterRecorder implements NodeObserver {
         importedState = Increment.OpenState.EMPTY;
     }
 
-    private Consumer<OperationResult> beginOwnPublish(SignedRecord record) {
+    private PublishObserver beginOwnPublish(SignedRecord record, PublishObserver delegate) {
         PendingOperation publish = beginOperation(publishes, KeyId.ofRouter(routerIndex), clockMicros.getAsLong());
         publish.setRecord(record);
         publish.setBody(record.getBody());
-        return result -> recordResult(publish, result);
+        return new PublishObserver() {
+            @Override
+            public void handleNewVersion(long version) {
+                recordVersion(publish, version);
+                delegate.handleNewVersion(version);
+            }
+
+            @Override
+            public void handleResult(OperationResult result) {
+                recordResult(publish, result);
+                delegate.handleResult(result);
+            }
+        };
+    }
+
+    /** Replicas may hold every version that a publish has signed (R1), so each but the last is recorded as abandoned. */
+    private void recordVersion(PendingOperation publish, long version) {
+        if (publish.hasVersion()) {
+            publishes.append(completeOperation(publish, Outcome.ABANDONED));
+        }
+        publish.setVersion(version);
     }
 
     private PendingOperation beginOperation(OperationLog log, KeyId key, long scheduledMicros) {
@@ -238,10 +259,6 @@ public final class RouterRecorder implements NodeObserver {
             operation.setRecord(found.record());
             operation.setBody(found.body().encode());
         } else if (served != null) {
-            if (operation.isSupersededBy(served)) {
-                // The publisher signed again with a higher version (R1), but replicas may hold the first one.
-                log.append(completeOperation(operation, Outcome.ABANDONED));
-            }
             operation.setRecord(served);
         } else if (result instanceof OperationResult.Unavailable unavailable && messageCount++ < MAX_MESSAGE_COUNT) {
             operation.setMessage(unavailable.message());

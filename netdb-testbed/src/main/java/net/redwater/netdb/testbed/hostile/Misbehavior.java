@@ -3,9 +3,8 @@ package net.redwater.netdb.testbed.hostile;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
@@ -62,7 +61,7 @@ public final class Misbehavior {
             }
 
             @Override
-            public Consumer<OperationResult> observeOwnPublish(SignedRecord record) {
+            public PublishObserver observeOwnPublish(SignedRecord record) {
                 return delegate.observeOwnPublish(record);
             }
 

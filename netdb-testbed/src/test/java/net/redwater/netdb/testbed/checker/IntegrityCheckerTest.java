@@ -90,69 +90,26 @@ class IntegrityCheckerTest {
     }
 
     @Test
-    void acceptsOfAFailedPublishOnlyTheVersionAboveOneThatItWasShown() {
-        run.addFailedPublish(15, newVersion - 500);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
-        addLookupOfUnknownVersion(newVersion + 2, newVersion - 500);
+    void acceptsAllVersionsThatAFailedPublishHasSigned() {
+        run.addFailedPublish(15, newVersion - 500, newVersion + 1, newVersion + 3);
+        addLookupOfVersion(newVersion + 1, newVersion - 500);
+        addLookupOfVersion(newVersion + 3, newVersion - 500);
+        assertThat(run.listFindings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, -500", "4, -500", "1, -499", "3, -499"})
+    void rejectsOtherVersionsAndBodiesOfAFailedPublish(long versionOffset, long bodyVersionOffset) {
+        run.addFailedPublish(15, newVersion - 500, newVersion + 1, newVersion + 3);
+        addLookupOfVersion(newVersion + versionOffset, newVersion + bodyVersionOffset);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
     }
 
     @Test
-    void acceptsOfAFailedPublishOnlyTheVersionAboveATiedOne() {
-        run.addFailedPublish(15, newVersion);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion);
-        addLookupOfUnknownVersion(newVersion + 2, newVersion);
+    void rejectsTheSuccessorOfAHigherVersionUnlessItWasSigned() {
+        run.addFailedPublish(15, newVersion - 500);
+        addLookupOfVersion(newVersion + 1, newVersion - 500);
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
-    }
-
-    @Test
-    void rejectsAnotherVersionOfAFailedPublishThatNothingSuperseded() {
-        run.addFailedPublish(15, newVersion + 5000);
-        addLookupOfUnknownVersion(newVersion + 5001, newVersion + 5000);
-        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"ROLLBACK, -500, 0", "ROLLBACK, -499, 1", "CRASHED, -500, 1"})
-    void acceptsASecondSignatureWithARecordedVersionOnlyAfterADiskLoss(
-            FaultInterval.Kind publisherFault, long bodyVersionOffset, int expectedViolationCount) {
-        run.addFailedPublish(11, newVersion + 1);
-        run.addFault(publisherFault, 12, 14, SyntheticRun.PUBLISHER);
-        run.addFailedPublish(15, newVersion - 500);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion + bodyVersionOffset);
-        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 0", "false, 1"})
-    void acceptsAnUnrecordedSignatureOfAVersionThatIsSignedAgainAfterADiskLoss(
-            boolean losesDisk, int expectedViolationCount) {
-        run.addFailedPublish(15, newVersion - 500);
-        run.addFault(
-                losesDisk ? FaultInterval.Kind.DISK_LOSS : FaultInterval.Kind.CRASHED, 25, 27, SyntheticRun.PUBLISHER);
-        run.addFailedPublish(30, newVersion + 1);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
-        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"15, -500, 1", "18, -500, 0", "19, -500, 1", "18, -499, 1"})
-    void requiresTheUnrecordedBodyAndADiskLossBetweenBothPublishes(
-            int restartSecond, long bodyVersionOffset, int expectedViolationCount) {
-        run.addFailedPublish(15, newVersion - 500);
-        run.addFailedPublish(18, newVersion + 1);
-        run.addFault(FaultInterval.Kind.DISK_LOSS, restartSecond - 0.5, restartSecond, SyntheticRun.PUBLISHER);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion + bodyVersionOffset);
-        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(expectedViolationCount);
-    }
-
-    @Test
-    void rejectsASecondSignatureOfARecordedVersionAfterTheDiskLossOfAnotherRouter() {
-        run.addFailedPublish(11, newVersion + 1);
-        run.addFault(FaultInterval.Kind.ROLLBACK, 12, 14, SyntheticRun.READER);
-        run.addFailedPublish(15, newVersion - 500, SyntheticRun.READER);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
-        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(1);
     }
 
     @Test
@@ -161,12 +118,12 @@ class IntegrityCheckerTest {
         run.addFailedPublish(11.5, newVersion + 2);
         run.addLookup(12, createFound(newVersion + 2, true));
         run.addFault(FaultInterval.Kind.ROLLBACK, 12, 14, SyntheticRun.PUBLISHER);
-        run.addFailedPublish(15, newVersion - 500);
-        addLookupOfUnknownVersion(newVersion + 1, newVersion - 500);
+        run.addFailedPublish(15, newVersion - 500, newVersion + 1);
+        addLookupOfVersion(newVersion + 1, newVersion - 500);
         assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(1);
     }
 
-    private void addLookupOfUnknownVersion(long version, long bodyVersion) {
+    private void addLookupOfVersion(long version, long bodyVersion) {
         run.addLookup(
                 20,
                 new OperationResult.Found(

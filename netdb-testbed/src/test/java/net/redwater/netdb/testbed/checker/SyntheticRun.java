@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -103,19 +104,15 @@ final class SyntheticRun {
         addFault(FaultInterval.Kind.CUT_OFF, fromSecond, untilSecond, cutOffIndexes);
     }
 
-    /** Records a publish of {@code version} that fails at once. */
-    void addFailedPublish(double second, long version) {
-        addFailedPublish(second, version, PUBLISHER);
-    }
-
-    void addFailedPublish(double second, long version, int routerIndex) {
-        getRecorderAt(second, routerIndex)
+    /** Records a publish that signs the body of the first of {@code versions} with each of them, and fails at once. */
+    void addFailedPublish(double second, long... versions) {
+        getRecorderAt(second, PUBLISHER)
                 .recordPublish(
                         SyntheticRecords.KEY,
                         toMicros(second),
-                        SyntheticRecords.createBody(version),
-                        (versionListener, callback) -> versionListener.accept(version));
-        getRecorderAt(second, routerIndex).recordStop();
+                        SyntheticRecords.createBody(versions[0]),
+                        (versionListener, callback) -> LongStream.of(versions).forEach(versionListener));
+        getRecorderAt(second, PUBLISHER).recordStop();
     }
 
     void addPublish(double second, OperationResult result) {
