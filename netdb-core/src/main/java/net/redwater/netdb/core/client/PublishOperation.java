@@ -107,8 +107,8 @@ final class PublishOperation implements StoreOperation.Listener {
     }
 
     /**
-     * A jump of most clocks looks like a suspend of the network. If it is undone, readers return to the former epoch, and find an
-     * older version unless the record is stored there too (R3).
+     * A jump of most clocks may be undone. Readers then find an older version in each epoch that the record would span by the former
+     * time, unless it is stored there too (R3). Within the skew, the signer does not let a backward jump change the record's date.
      */
     private OperationResult checkFormerEpoch(OperationResult saved) {
         NetworkDefinition network = context.network();
@@ -116,15 +116,18 @@ final class PublishOperation implements StoreOperation.Listener {
         long adjustmentMillis = context.environment()
                 .clock()
                 .getRecentAdjustmentMillis(network.parameters().getRetentionMillis(header.type()));
+        boolean hasAdvanced = adjustmentMillis > 0;
+        long formerTimeMillis =
+                (hasAdvanced ? header.publishTimeMillis() : header.expiresAtMillis()) - adjustmentMillis;
         CryptoSuite crypto = context.environment().crypto();
-        if (adjustmentMillis <= 0
+        if ((!hasAdvanced && -adjustmentMillis <= network.parameters().maxClockSkewMillis())
                 || network.getRoutingKeys(crypto, record)
-                        .contains(network.getRoutingKeyAt(
-                                crypto, record.getKey(), header.publishTimeMillis() - adjustmentMillis))) {
+                        .contains(network.getRoutingKeyAt(crypto, record.getKey(), formerTimeMillis))) {
             return saved;
         }
         return new OperationResult.Unavailable(
-                "the record is stored, but the network's time has advanced by " + adjustmentMillis / 1000
+                "the record is stored, but the network's time has "
+                        + (hasAdvanced ? "advanced by " : "been set back by ") + Math.abs(adjustmentMillis) / 1000
                         + " s into another epoch; it does not count as saved until the former time's records have expired",
                 null,
                 record);

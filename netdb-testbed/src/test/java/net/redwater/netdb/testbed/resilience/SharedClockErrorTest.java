@@ -195,6 +195,17 @@ class SharedClockErrorTest {
         assertSaved(network.getRouter(20), service, network.createRecord());
     }
 
+    /** Its predecessor is in the later epoch, to which readers return. */
+    @Test
+    void publishInAnEarlierEpochIsNotSavedWhileTheStepMayBeUndone() {
+        stepClocks(network.getRouters(), -48 * HOUR_MILLIS);
+        network.advanceTime(MINUTE_MILLIS);
+
+        assertUnavailable(network.getRouter(20).publish(service, network.createRecord()), "set back");
+        network.advanceTime(13 * MINUTE_MILLIS);
+        assertSaved(network.getRouter(20), service, network.createRecord());
+    }
+
     /** The publisher has seen no step. Floodfills that have restarted know of it only from their disks. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
