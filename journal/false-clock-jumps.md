@@ -32,3 +32,16 @@ after a majority's step is undone, but would leave the wrong answer.
 
 Counting a shared jump among the floodfills that were asked, as S2 does for times, was rejected: a probe awaits only three quarters of them, so
 a bare majority's step would be missed, and that gives wrong answers instead of failed calls.
+
+## Results that must also hold by the former time
+
+| Seed | Wrong answer | Correction |
+|---|---|---|
+| 281520 | 5 of 7 floodfills were 15 minutes ahead for 4 s, and a reader followed them. Two were then corrected and two paused, so the other three kept everyone on that time, and a live record was `NOT_FOUND`. | An absence must also hold by the time before the step. |
+| 717388 | A router published while most clocks were 15 minutes behind. That version ended before a rotation that its predecessor spanned, and a later reader in the next epoch got the predecessor. | The rule that a save must cover the former time's epochs now applies to backward steps too. It also ended the failed lookups of 707212. |
+
+We suspected the reads that survive a step for 281520, wrongly. The first correction makes the checker's allowance for a reader that shares a majority's
+error almost unnecessary: without it, 1 of 4,400 seeds with shared steps or combined faults gave a `NOT_FOUND`. In that seed, 713644, two steps of 50 s added up, and routers had forgotten the first,
+which is within the skew. Also using the floodfills' stated jump reduced its 9 answers to 2, and was dropped. The allowance stays.
+
+Those 4,400 seeds hold as many of these patterns as about 32,000 consecutive ones, and 717388 was their only other wrong answer. So 10,000 clean seeds do not show that none is left.
