@@ -315,3 +315,35 @@ The same review read the product's changes since `2b50350f`, and reproduced thre
 | A version inherits a publish time 57 s ahead, 13 s after a rotation, so it is not stored in the former epoch. A reader is 25 s behind. | A confirmed stale record after a `SAVED` | `153d6e8` and `2b50350f` return the new version. |
 | A reader's clock steps by 25 s, and then by 55 s. Its wall time stays within the skew of its system clock, so that clock alone decides expiry. | A confirmed `NOT_FOUND` for a record with 75 s to live | `2b50350f` has it, and `153d6e8` does not. |
 | Sybils own the closest group and serve a version that expires during the lookup, while the seniors give no answer that counts. The kept read skips the seniors' quorum for a denial. | An unconfirmed `NOT_FOUND` | `2b50350f` gives `UNAVAILABLE`. |
+
+## The seventh review
+
+A model that had written none of these changes reviewed them on `e0e319d7`. It added three tests, and changed no checker and no product code.
+
+| Change | Verdict |
+|---|---|
+| `check_publish_is_saved` counts replicas without a source as faulty (`cd5aac9f`) | **Less strict, and forced** by R7 and R16: such replicas neither answer a host's lookup nor confirm its conditional version. It excuses no answer. It is wider than the guarantee in two respects, as the same rule for lookups is: it lasts until 10 s after the last concurrent fault of any router, even one that is no replica of the key; and a save by the owner's own key does not end it. It had no test. Two now fix its end and its threshold of 3 replicas. |
+| `FloodfillTableTest`, 119 and 120 s for 59 and 60 s (`270a3547`) | As strict: it fixes R3's new boundary to the second from both sides, and the other boundary is unchanged. Twice the skew is also enough, since a replica accepts a date one skew ahead, and its answer counts for a reader one skew behind. |
+| The narrowed excuse for two tolerated clock errors (`5dcc1a33`) | Only stricter: the reader's time can only have risen. Its new case fails with the former checker. |
+| The narrowed excuse for a corrected clock (`5dcc1a33`) | Only stricter: it adds a condition, and its new case fails with the former checker. No test isolates the exception for a router that restarted. One that was tried passed without that exception too, and was discarded. |
+| Every signed version is recorded (`e0e319d7`) | Stricter for promise 2. Each deleted test covered an inference that is deleted, and the new ones reject other versions, other bodies and an unsigned successor. The inference also bounded how far a second signature could jump (R1); the checker no longer does. Seed 281058 fails before and passes after it, and 69668 passes. |
+
+### The product
+
+`270a3547` fixed the sixth review's three wrong answers: their three tests fail on `e0f024d9` and pass on `e0e319d7`. `a656e132` only turns `NOT_FOUND` into
+`UNAVAILABLE`, so it adds no wrong answer. Seed 281520 fails before it and passes after it. Two defects were reproduced on `e0e319d7`.
+
+| Case | Result | Cause |
+|---|---|---|
+| Sybils own the closest group, no senior answers, and the Sybils serve an old, unexpired version whose entry points have all expired. | An unconfirmed `NOT_FOUND` without 3 seniors, as in the sixth review's third case. Hostile replicas are outside "No wrong answer". | `ReadTally.hasLiveRecord` reads only the header, and `ResultTimeCheck` then denies the record. |
+| The whole network is suspended for 48 h. A router then hosts a new service, or one that it has not seen. | The service is unreachable for 784 or 804 s. Before `a656e132` it was found within 120 s. | The lookup of R16 is now `UNAVAILABLE` for a key whose epoch has changed, so a first publish sends nothing. |
+
+### Against the requirements
+
+| Requirement | Finding |
+|---|---|
+| `ReplicationModelTest` covers delegations, shared clock steps and rollbacks | Rollbacks are transitions of the search. Delegations and clocks are not in its state: it evaluates the product's rules for them once, over steps of 1 h and every set of replicas, and adds a harmful transition if one fails. The two rules for retention are assumed, so only `SharedClockErrorTest` and `FloodfillTest` tie them to the product. |
+| No more excuses for a wrong answer than on `153d6e8` | **Missed by the text.** The excuse has the same two forms, one narrower, and young backups replace the assumption that a lost disk is detected. Three cases are new: expiry by a majority's wrong time, a publish below a saved version, and an unused epoch. An [earlier review](#the-known-wrong-answers-against-153d6e8) found that the older code had them too, unstated. |
+| The p99 of `peak.toml` is no worse | **Missed:** 756 ms with seed 1, for 729 ms in release 0.1.0 and 731 ms with the counting quorums alone. None of 383,137 lookups failed. |
+| The Sybil matrix | All 128 cases pass. |
+| How soon a stolen key works again | The threat model counted only from the last publish, and `docs/services.md` said that the service must stop for 13 minutes. It took 275 s after a crash. Both now count from the host's death too. |

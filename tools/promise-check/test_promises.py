@@ -166,6 +166,23 @@ class PromisesTest(unittest.TestCase):
         self.history.faults.pop()
         self.assert_failed_checks(promises.check_publish_is_saved)
 
+    def test_publish_must_succeed_ten_seconds_after_sources_return(self) -> None:
+        publish = Operation(8, "key", 29, 30, "UNAVAILABLE")
+        self.history.publishes.append(publish)
+        self.history.faults = [Fault(index, "kill_empty", 5, 9) for index in range(6)]
+        self.history.faults += [Fault(index, "pause", 4, 20) for index in (6, 7)]
+        self.assert_failed_checks()
+        publish.start_time, publish.end_time = 31, 32
+        self.assert_failed_checks(promises.check_publish_is_saved)
+
+    def test_failed_publish_requires_three_replicas_without_source(self) -> None:
+        self.history.publishes.append(Operation(8, "key", 29, 30, "UNAVAILABLE"))
+        self.history.faults = [Fault(index, "kill_empty", 5, 9) for index in range(3)]
+        self.history.faults += [Fault(index, "pause", 4, 20) for index in (6, 7)]
+        self.assert_failed_checks()
+        self.history.faults[0].kind = "kill_kept"
+        self.assert_failed_checks(promises.check_publish_is_saved)
+
     def test_readmitted_replica_must_hold_record(self) -> None:
         self.history.snapshots = [create_snapshot(70, 7)]
         self.history.faults = [Fault(7, "partition", -100, -24)]
