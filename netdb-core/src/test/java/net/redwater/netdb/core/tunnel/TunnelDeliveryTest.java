@@ -176,6 +176,26 @@ class TunnelDeliveryTest {
     }
 
     @Test
+    void laggingRoutersRepairALossThatALaterCellProves() {
+        fixture.network.setDelayMillis(50);
+        Tunnel tunnel = buildTunnel();
+        fixture.scheduler.setLagMillis(10);
+        for (int index = 0; index < 5; index++) {
+            fixture.awaitResponse(tunnel, fixture.createRequest());
+        }
+        fixture.handler = request -> request.reply(new byte[1], new byte[4_000]);
+        // The request takes 3 cells, so this drops the first fragment of the response.
+        int[] cellsUntilLoss = {3};
+        fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL || cellsUntilLoss[0]-- != 0);
+        fixture.network.getCapturedDatagrams().clear();
+
+        Response response = fixture.awaitResponse(tunnel, fixture.createRequest());
+
+        assertThat(response.replies().get(0).attachment()).hasSize(4_000);
+        assertThat(fixture.getDatagrams(DatagramType.LINK_ACK)).hasSizeBetween(1, 3);
+    }
+
+    @Test
     void relaysWithAStandingQueueRefuseRequestsBeyondALightLoad() {
         Tunnel tunnel = buildTunnel();
         fixture.scheduler.setLagMillis(300);

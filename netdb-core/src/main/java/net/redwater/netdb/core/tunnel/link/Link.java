@@ -75,6 +75,7 @@ public final class Link {
                 && cell.role() != Cell.Role.BACKGROUND
                 && !loss.isNegligible()
                 && !table.loss.isNegligible()
+                && table.hasSlack()
                 && table.acquireAcknowledgment();
         if (monitored && responseTimer != null && cell.role() == Cell.Role.LAST) {
             responseTimer.recordRequest();
@@ -89,7 +90,7 @@ public final class Link {
 
     /** Causes {@link Listener#handleStall} at the end nearer to the origin. */
     public void sendStallNotice() {
-        if (window.getHighestSequence() > stallSequence && table.acquireAcknowledgment()) {
+        if (window.getHighestSequence() > stallSequence && table.hasSlack() && table.acquireAcknowledgment()) {
             stallSequence = window.getHighestSequence();
             sendControl(DatagramType.LINK_ACK, true);
         }
@@ -114,7 +115,7 @@ public final class Link {
     /** Called for the authentic build reply that established this link, at the end that sends forward. */
     void acceptBuildReply() {
         peerValidated = true;
-        responseTimer = new ResponseTimer(table, this::reportMissingCell);
+        responseTimer = new ResponseTimer(table, this::reportOverdueResponse);
         scheduleAcknowledgment();
     }
 
@@ -163,6 +164,12 @@ public final class Link {
     private void reportStall() {
         if (responseTimer != null) {
             listener.handleStall();
+        }
+    }
+
+    private void reportOverdueResponse() {
+        if (table.hasSlack()) {
+            reportMissingCell();
         }
     }
 

@@ -62,15 +62,18 @@ public final class LinkTable {
         receivers.remove(id);
     }
 
-    /** Pays for one acknowledgment or notice. Without slack, the repair of losses is left to the origins (O1). */
+    /** Without slack a link repairs only the losses that a gap proves, because a late cell is then more likely queued (O1). */
+    boolean hasSlack() {
+        return loadControl.mayStart(Priority.OPTIONAL);
+    }
+
+    /** Pays for one acknowledgment or notice. */
     boolean acquireAcknowledgment() {
-        return loadControl.mayStart(Priority.OPTIONAL)
-                && loadControl.getRedundancyBudget().tryAcquireFromSlack(1);
+        return loadControl.getRedundancyBudget().tryAcquireFromSlack(1);
     }
 
     boolean acquireRetransmission() {
-        boolean acquired = loadControl.mayStart(Priority.OPTIONAL)
-                && loadControl.getRedundancyBudget().tryAcquire(1);
+        boolean acquired = loadControl.getRedundancyBudget().tryAcquire(1);
         if (acquired) {
             retransmissionCounter.increment();
         }

@@ -91,7 +91,7 @@ final class RetransmissionQueue {
                 table.removeBufferedCell(entry);
             } else if (laterCellArrived
                     || (explicit && !entry.acknowledgmentRequested && ageMillis > roundTrip.getMeanMillis())) {
-                retransmitCell(entry);
+                retransmitCell(entry, laterCellArrived);
             }
         }
         probing = false;
@@ -119,7 +119,7 @@ final class RetransmissionQueue {
     private void handleTimeout() {
         Entry entry = findOldestTimedEntry();
         boolean stalled = probing;
-        probing = entry != null && retransmitCell(entry);
+        probing = entry != null && retransmitCell(entry, false);
         if (probing) {
             timer.setDeadline(table.getNowMillis() + getTimeoutMillis());
         }
@@ -128,8 +128,8 @@ final class RetransmissionQueue {
         }
     }
 
-    private boolean retransmitCell(Entry entry) {
-        boolean allowed = !entry.retransmitted && table.acquireRetransmission();
+    private boolean retransmitCell(Entry entry, boolean lossProven) {
+        boolean allowed = !entry.retransmitted && (lossProven || table.hasSlack()) && table.acquireRetransmission();
         entry.retransmitted = true;
         if (allowed) {
             table.environment.transport().send(peer, entry.datagram);
