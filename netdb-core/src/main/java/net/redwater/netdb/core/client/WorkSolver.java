@@ -12,6 +12,9 @@ final class WorkSolver {
 
     private static final long SLICE_INTERVAL_MILLIS = 1;
 
+    /** Solving for this many bits takes 256 slices on average. More would take longer than the attempt that a margin can save. */
+    private static final int MAX_OVERPAID_BITS = 18;
+
     private final Environment environment;
     private final Runnable solutionListener;
     private StoreQuery query;
@@ -34,12 +37,13 @@ final class WorkSolver {
 
     /**
      * Unless {@code priceBits} is already paid, searches for more, because the price may rise until the next attempt arrives. The
-     * margin doubles whenever the price has overtaken a solution.
+     * margin doubles whenever the price has overtaken a solution, up to a total of {@link #MAX_OVERPAID_BITS}.
      */
     void solvePrice(int priceBits) {
         if (priceBits > solvedBits) {
             marginBits *= solvedBits > 0 && !isSolving() ? 2 : 1;
-            targetBits = Math.min(priceBits + marginBits, ProofOfWork.MAX_BITS);
+            int offeredBits = Math.max(priceBits + 1, Math.min(priceBits + marginBits, MAX_OVERPAID_BITS));
+            targetBits = Math.min(offeredBits, ProofOfWork.MAX_BITS);
             scheduleSlice();
         }
     }
