@@ -32,7 +32,10 @@ public final class Publisher {
     private final OperationTracker operations;
     private final OperationGuard guard;
     private final Function<SignedRecord, PublishObserver> observer;
+
+    /** Grows over the automatic retries of an outage. Each call of the application resets it, since that caller waits for a result. */
     private final Backoff backoff;
+
     private final PendingStores pendingStores = new PendingStores();
     private final Republisher republisher;
 
@@ -85,23 +88,30 @@ public final class Publisher {
      * ones follow if the replicas show other records of this owner.
      */
     public void publish(RecordBody body, LongConsumer versionListener, Consumer<OperationResult> callback) {
+        backoff.reset();
         new Publish(body, ReaderPolicy.WIDEN, versionListener, callback).start();
     }
 
     /** Publishes a service's {@code record} once. Unless {@code policy} permits wider readers, it first looks the record up. */
     public void publishService(ServiceRecord record, ReaderPolicy policy, Consumer<OperationResult> callback) {
+        backoff.reset();
         publishService(record, policy, version -> {}, callback);
     }
 
     /** Publishes now and before each expiry, retrying failures. It replaces an earlier call, so it also updates. */
     public void keepAlive(Supplier<RecordBody> bodySupplier, PublicationListener listener) {
         stopCoordinator();
-        republisher.start(bodySupplier, this::publish, listener);
+        backoff.reset();
+        republisher.start(
+                bodySupplier,
+                (body, callback) -> new Publish(body, ReaderPolicy.WIDEN, version -> {}, callback).start(),
+                listener);
     }
 
     /** Like {@link #keepAlive}, for a service that other hosts may publish too. {@code listener} learns of their records. */
     public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
         stopCoordinator();
+        backoff.reset();
         Host current = Objects.requireNonNull(host);
         HostCoordinator previous = coordinator;
         coordinator = new HostCoordinator(
@@ -119,6 +129,7 @@ public final class Publisher {
     public void withdraw(Consumer<OperationResult> callback) {
         stopCoordinator();
         republisher.stop();
+        backoff.reset();
         if (host == null) {
             new Publish(null, ReaderPolicy.WIDEN, version -> {}, callback).start();
             return;

@@ -86,6 +86,20 @@ class PublishCostTest {
     }
 
     @Test
+    void newCallDoesNotInheritTheBackoffOfAutomaticRetries() {
+        ignoreQueries(RequestType.STORE, fixture.getClosest());
+        keepAlive();
+        fixture.network.getScheduler().runUntil(() -> statuses.size() == 3, 60_000);
+
+        keepAlive();
+        fixture.advanceTime(1_500);
+        restoreReplicas();
+        fixture.advanceTime(2_500);
+
+        assertThat(statuses).endsWith(OperationResult.Status.UNAVAILABLE, OperationResult.Status.SAVED);
+    }
+
+    @Test
     void recordIsRenewedIfReplicasRecoverShortlyBeforeItLapses() {
         keepAlive();
         fixture.advanceTime(1_000);
