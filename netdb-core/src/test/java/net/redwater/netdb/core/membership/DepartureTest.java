@@ -39,6 +39,33 @@ class DepartureTest {
     }
 
     @Test
+    void restartedFloodfillSettlesItsRemovalWithinSevenSecondsDespiteSilentPeers() {
+        MembershipCluster cluster = MembershipCluster.start(7, 0);
+        cluster.getRouters(0, 3).forEach(MembershipRouter::crash);
+        Membership membership =
+                cluster.getRouter(0).start(Membership::recordRestart).getMembership();
+
+        cluster.advanceTime(5_000);
+        assertThat(membership.isRemovalUnsettled()).isTrue();
+        cluster.advanceTime(1_900);
+        assertThat(membership.isRemovalUnsettled()).isFalse();
+    }
+
+    @Test
+    void tablesAreWritableWithinASecondOfAPauseDespiteSilentPeers() {
+        MembershipCluster cluster = MembershipCluster.start(16, 10);
+        List<MembershipRouter> routers = cluster.getRouters(16, 26);
+        cluster.getRouters(11, 16).forEach(MembershipRouter::crash);
+        routers.forEach(MembershipRouter::pause);
+        cluster.advanceTime(35_000);
+        routers.forEach(MembershipRouter::resume);
+
+        cluster.advanceTime(1_000);
+
+        assertThat(routers).allMatch(router -> router.getMembership().isWritable());
+    }
+
+    @Test
     void floodfillThatOptsOutIsRemoved() {
         MembershipCluster cluster = MembershipCluster.start(5, 0);
         Membership membership = cluster.getRouter(4).getMembership();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.ClockComparison;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
@@ -25,7 +26,7 @@ public final class RosterRefresher {
 
     private static final long MAX_INTERVAL_MILLIS = 25_000;
 
-    /** The timeout of a first attempt by a router that is not ready. Each failure doubles it. */
+    /** The timeout of the first attempt of an urgent poll. Each failure doubles it. */
     private static final int INITIAL_TIMEOUT_MILLIS = 900;
 
     private static final int MAX_STALE_POLL_REPETITION_COUNT = 2;
@@ -131,12 +132,18 @@ public final class RosterRefresher {
             pollSeeds();
         } else if (!latestPollFailed
                 && state == State.CONNECTED
-                && !local.isRemovalPossible()
-                && (local.isFresh() || local.getOrigin() == LocalRoster.Origin.IMPORT)) {
+                && (!isPollUrgent() || local.getOrigin() == LocalRoster.Origin.IMPORT)) {
             pollNarrowly(this::handleNarrowResult);
         } else {
             pollWidely();
         }
+    }
+
+    /** Returns whether saves or acknowledgments wait for the next poll (R8), so that silent peers must not delay it. */
+    private boolean isPollUrgent() {
+        return !local.isFresh()
+                || local.getAgeMillis() >= SlotSchedule.MAX_WRITE_LAG_MILLIS
+                || local.isRemovalPossible();
     }
 
     private void pollSeeds() {
@@ -183,7 +190,7 @@ public final class RosterRefresher {
     private void startPoll(
             PeerSample sample, RosterPoll.Requirement requirement, Consumer<RosterPoll.Result> callback) {
         timer.cancel();
-        int timeoutMillis = local.isFresh() || state == State.AWAITING_SEEDS
+        int timeoutMillis = !isPollUrgent() || state == State.AWAITING_SEEDS
                 ? MembershipContext.TIMEOUT_MILLIS
                 : Math.min(Request.MAX_TIMEOUT_MILLIS, INITIAL_TIMEOUT_MILLIS << Math.min(failureCount, 2));
         poll = new RosterPoll(context, local, clockListener, callback);
