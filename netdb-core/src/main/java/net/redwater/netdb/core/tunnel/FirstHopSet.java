@@ -146,7 +146,8 @@ final class FirstHopSet {
 
     private void replenishHops(Set<Contact> suspectRelays) {
         hops.removeIf(hop -> selector.hasSampleGrownSince(hop.getSampleSize()));
-        boolean drawn = true;
+        // A hop from a sample that is too small for a path could never fail, and would displace the hops that are down.
+        boolean drawn = selector.hasEnoughRelays();
         while (drawn && getActiveHops().size() < STICKY_COUNT) {
             drawn = drawHop(suspectRelays);
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -72,6 +73,18 @@ class FirstHopTest {
         initialKeys.forEach(key -> fixture.getRelay(key).start());
 
         assertThat(fixture.measureRecoveryMillis(newPool)).isLessThanOrEqualTo(3_000);
+    }
+
+    @Test
+    void sampleThatIsTooSmallForAPathYieldsNoFirstHop() {
+        fixture.relaySample.subList(2, fixture.relaySample.size()).clear();
+        Environment environment = fixture.network.addHost().getEnvironment();
+        RelaySelector selector = new RelaySelector(
+                environment.random(), TunnelTestNetwork.PARAMETERS, () -> fixture.relaySample, fixture);
+        FirstHopSet firstHops = new FirstHopSet(environment, selector, fixture);
+
+        assertThat(firstHops.selectHop(List.of(), Set.of())).isNull();
+        assertThat(firstHops.getActiveHops()).isEmpty();
     }
 
     @Test
