@@ -131,7 +131,7 @@ final class AnswerChecker {
         // After a restart of the network, promise 1 forbids waiting for seniors.
         return hasHolder.test(replicas.closest())
                 || (hasHolder.test(replicas.seniors())
-                        && !truth.isNetworkRestart(restartMicros, FaultInterval.RECOVERY_MICROS));
+                        && !truth.isNetworkRestart(restartMicros, FaultInterval.RECOVERY_MICROS, floodfill -> true));
     }
 
     /** Returns whether a third of the floodfills ran without a fault from the crash until 5 s after the restart. */

@@ -211,7 +211,11 @@ final class GroundTruth {
     boolean isFutureDatedByToleratedErrors(Operation publish, Operation lookup) {
         // The reader cannot have received the record before it was signed.
         long readerMillis = Math.max(lookup.startMicros(), publish.startMicros()) / 1000 + lookup.clockOffsetMillis();
-        return publish.getStartWallTimeMillis() > readerMillis + clockBounds.maxErrorMillis()
+        // The history has only the clock's offset at the end of the publish, which misses a step after the signature.
+        long signedMillis = clockBounds.getExpiryMillis(publish) - clockBounds.serviceLifetimeMillis();
+        boolean isTolerated = signedMillis <= publish.startMicros() / 1000 + clockBounds.maxErrorMillis();
+        return Math.max(publish.getStartWallTimeMillis(), isTolerated ? signedMillis : 0)
+                        > readerMillis + clockBounds.maxErrorMillis()
                 && Stream.of(publish, lookup)
                         .noneMatch(operation -> getRouter(operation.routerIndex())
                                 .hasWrongClock(operation.startMicros(), operation.endMicros()));
@@ -237,10 +241,11 @@ final class GroundTruth {
                 && fault.untilMicros() <= publish.endMicros();
     }
 
-    /** Returns whether over two thirds of the floodfills restarted within {@code windowMicros} of {@code restartMicros}. */
-    boolean isNetworkRestart(long restartMicros, long windowMicros) {
+    /** Returns whether over two thirds of the floodfills match {@code filter}, and restarted within {@code windowMicros} of {@code restartMicros}. */
+    boolean isNetworkRestart(long restartMicros, long windowMicros, Predicate<RouterTimeline> filter) {
         List<RouterTimeline> table = getListedFloodfills(restartMicros);
         long restartedCount = table.stream()
+                .filter(filter)
                 .filter(floodfill -> floodfill.hasFault(fault -> fault.kind().isCrash()
                         && Math.abs(fault.untilMicros() - restartMicros) <= windowMicros
                         // A router stays down until the last of its overlapping crashes ends.

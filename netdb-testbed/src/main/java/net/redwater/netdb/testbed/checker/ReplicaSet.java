@@ -30,7 +30,7 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                 && (fault.kind().replacesDisk()
                         ? !holdsInBothGroups(group -> group.hasTolerableFaults(
                                 fault.untilMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS))
-                        : isKeptDiskBlocked(truth, fault.untilMicros())
+                        : isKeptDiskBlocked(truth, fault.untilMicros(), startMicros)
                                 && !(haveSourcesReturned(truth, startMicros)
                                         && mayCountKeptDisks(truth, fault.untilMicros(), startMicros))));
     }
@@ -53,7 +53,7 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
     private boolean mayCountKeptDisks(GroundTruth truth, long restartMicros, long timeMicros) {
         long recoveryMicros = findLastRecovery(timeMicros);
         Predicate<RouterTimeline> isRunning = replica -> !replica.isFaulty(timeMicros - CATCH_UP_MICROS, timeMicros);
-        return truth.isNetworkRestart(restartMicros, 0)
+        return isNetworkRestartKnown(truth, restartMicros, timeMicros)
                 || streamMembers(timeMicros).allMatch(isRunning)
                 || streamMembers(timeMicros)
                         .filter(isRunning)
@@ -62,7 +62,7 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
     }
 
     /** Replicas that restart with their disks are sources for each other, and a restart of the network needs no senior. */
-    private boolean isKeptDiskBlocked(GroundTruth truth, long restartMicros) {
+    private boolean isKeptDiskBlocked(GroundTruth truth, long restartMicros, long timeMicros) {
         long endMicros = restartMicros + FaultInterval.RECOVERY_MICROS;
         Predicate<RouterTimeline> isMissing =
                 replica -> replica.hasFault(fault -> fault.overlaps(restartMicros, endMicros)
@@ -76,10 +76,20 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
         Predicate<RouterTimeline> isReady = replica -> !replica.isFaulty(restartMicros, endMicros)
                 && !isCatchUpBlocked(truth, replica, Long.MIN_VALUE, restartMicros);
         return lacksSources.test(closest)
-                || (!truth.isNetworkRestart(restartMicros, 0)
+                || (!isNetworkRestartKnown(truth, restartMicros, timeMicros)
                         && (lacksSources.test(seniors)
                                 || (members.stream().anyMatch(isMissing)
                                         && members.stream().noneMatch(isReady))));
+    }
+
+    /** A floodfill that is paused from its restart until {@code timeMicros} has sent nothing, so no peer knows of that restart. */
+    private static boolean isNetworkRestartKnown(GroundTruth truth, long restartMicros, long timeMicros) {
+        return truth.isNetworkRestart(
+                restartMicros,
+                0,
+                floodfill -> !floodfill.hasFault(fault -> fault.kind() == FaultInterval.Kind.PAUSED
+                        && fault.fromMicros() <= restartMicros
+                        && fault.overlaps(timeMicros, timeMicros)));
     }
 
     /** Successors of half of the closest can still catch up while two thirds of the seniors answer, which is a read (R6). */

@@ -16,6 +16,8 @@ import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Target;
 import net.redwater.netdb.testbed.report.TargetStatistics;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FreshnessCheckerTest {
     private static final OperationResult UNAVAILABLE = new OperationResult.Unavailable("timeout");
@@ -173,6 +175,17 @@ class FreshnessCheckerTest {
         run.addFault(CRASHED, 16, 60, 12, 13, 14);
         run.addLookup(30, UNAVAILABLE);
         assertThat(run.listFindings()).containsExactly(FindingKind.FAILED_LOOKUP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, FAILED_LOOKUP", "21, PROMISE_1"})
+    void floodfillThatRestartsPausedIsNoPartOfARestartOfTheNetwork(int pauseSecond, FindingKind expectedKind) {
+        run.setSeniors(0, 1, 2, 3, 4, 12, 13, 14);
+        run.addFault(CRASHED, 15, 20, IntStream.range(0, 17).toArray());
+        run.addFault(FaultInterval.Kind.PAUSED, pauseSecond, 60, 12, 13, 14);
+        run.addLookup(30, UNAVAILABLE);
+
+        assertThat(run.listFindings()).containsExactly(expectedKind);
     }
 
     /** The replicas are the routers 0 to 7, 16 and 17. */

@@ -81,6 +81,19 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
+    /** The publisher's clock is right again when its publish ends at 20 s. */
+    @ParameterizedTest
+    @CsvSource({"40, -30, 0", "25, -30, 1", "70, 0, 1"})
+    void recordDateExcusesAFailureOnlyIfThePublishersErrorWasTolerated(
+            int publisherOffsetSeconds, int readerOffsetSeconds, int violationCount) {
+        long version = SyntheticRun.toMicros(20 + publisherOffsetSeconds) / 1000;
+        run.addPublish(20, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
+        run.setReaderClockOffset(readerOffsetSeconds);
+        run.addLookup(22, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
     @Test
     void extendsNoExpiryForAPublisherWithinTheToleratedError() {
         long version = SyntheticRun.toMicros(20 - 30) / 1000;
