@@ -80,7 +80,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         clockRevision = environment.clock().getRevision();
         long startWallMillis = environment.clock().getWallTimeMillis();
         routingKey = context.network().getRoutingKeyAt(environment.crypto(), target.getKey(), startWallMillis);
-        tally = new ReadTally(context, target.getKey(), startWallMillis);
+        tally = new ReadTally(context, target, startWallMillis);
         direct = new DirectLookup(routingKey, tally);
         Backoff backoff = new Backoff(environment.random(), INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         scheduler = new AttemptScheduler(

@@ -2,18 +2,23 @@ package net.redwater.netdb.core.client;
 
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.InvalidRecordException;
-import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the answers of one lookup (R1), and counts them by {@link QuorumPolicy}. */
@@ -31,7 +36,7 @@ final class ReadTally {
     }
 
     private final ClientContext context;
-    private final RecordKey key;
+    private final LookupTarget target;
     private final ReplicaReplies replies = new ReplicaReplies();
     private @Nullable SignedRecord newestRecord;
 
@@ -45,10 +50,10 @@ final class ReadTally {
 
     private long responseWallMillis;
 
-    ReadTally(ClientContext context, RecordKey key, long startWallMillis) {
+    ReadTally(ClientContext context, LookupTarget target, long startWallMillis) {
         this.startWallMillis = startWallMillis;
         this.context = context;
-        this.key = key;
+        this.target = target;
     }
 
     ReplicaReplies getReplies() {
@@ -124,8 +129,22 @@ final class ReadTally {
 
     /** Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves. */
     boolean isResultPlausible(ReplicaGroups groups) {
-        return hasLiveRecord()
-                || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(member -> isAnswerCounted(groups, member));
+        return QuorumPolicy.getHonestQuorum(groups.senior()).isMet(member -> isAnswerCounted(groups, member))
+                || hasLiveBody();
+    }
+
+    /** Returns whether the newest record is live, and so is an entry point, if this reader may see them. */
+    private boolean hasLiveBody() {
+        if (!hasLiveRecord()) {
+            return false;
+        }
+        Environment environment = context.environment();
+        try {
+            RecordBody body = BodyCodec.decode(environment.crypto(), target, Objects.requireNonNull(getNewestRecord()));
+            return body == null || body.findLivePart(environment.clock().getSystemTimeMillis()) != null;
+        } catch (MalformedMessageException exception) {
+            return false;
+        }
     }
 
     boolean isRead(ReplicaGroups groups) {
@@ -209,7 +228,7 @@ final class ReadTally {
         if (isBacked(claim)) {
             return;
         }
-        SignedRecord record = context.validateAttachment(key, attachment);
+        SignedRecord record = context.validateAttachment(target.getKey(), attachment);
         if (context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), startWallMillis)) {
             obsoleteStamps.add(record.getStamp());
             if (obsoleteRecord == null || record.getStamp().isNewerThan(obsoleteRecord.getStamp())) {

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -145,6 +149,20 @@ class HostileClosestGroupTest {
                                                 fixture.getWallMillis())
                                         .encode(),
                                 null));
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void sybilsAloneCannotDenyARecordWithAVersionWhoseEntryPointsHaveExpired() {
+        ServiceRecord oldBody = new ServiceRecord(
+                List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 1, fixture.getWallMillis() + 5000)), Map.of());
+        OperationResult oldResult = fixture.awaitResult(
+                callback -> fixture.clientRouter.createPublisher().publish(oldBody, callback));
+        fixture.advanceTime(6000);
+        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Saved.class);
+        sybils.forEach(sybil -> sybil.serveRecord(oldResult.getServedRecord()));
+        crashSeniors(8);
 
         assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
     }

@@ -49,7 +49,7 @@ final class AvailabilityChecker {
         ClockBounds clocks = truth.getClockBounds();
         List<ReplicaSet> replicaSets = truth.getKeyHistory(publish.key())
                 .getReplicaSets(
-                        publish.getStartWallTimeMillis() - clocks.maxErrorMillis(),
+                        publish.getStartWallTimeMillis() - 2 * clocks.maxErrorMillis(),
                         clocks.getExpiryMillis(publish) + clocks.maxErrorMillis());
         boolean overloaded = overload.excusesPublish(publish, replicaSets);
         boolean promised = !overloaded
