@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.List;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -92,8 +93,8 @@ final class CatchUpRules {
     }
 
     /**
-     * Returns whether the version of {@code header} exceeds all that its key signed before a gap. A delegated version never
-     * counts: it ranks by its delegation, however late it is published, and a later one may have retired that.
+     * Returns whether the version of {@code header} exceeds all that its key signed before a gap. A service's version never
+     * counts: versions rank by their delegation, however late they are published, so another key may have saved a higher one.
      *
      * @param isStoredByPublisher whether a publisher has stored it since. To a clock that is behind, old versions look new.
      * @param maxClockVersion the highest version that an accepted clock gave when the gap opened (R1)
@@ -101,18 +102,17 @@ final class CatchUpRules {
     static boolean supersedesEarlierSaves(RecordHeader header, boolean isStoredByPublisher, long maxClockVersion) {
         // A version that is ahead of its own publish time continues an earlier one, and only the lower of the two dates
         // it.
-        return header.delegation() == null
+        return header.type() == RecordType.ROUTER
                 && isStoredByPublisher
                 && Math.min(header.version(), header.publishTimeMillis()) > maxClockVersion;
     }
 
     /**
      * Returns whether a replica with a gap may acknowledge the version of {@code header}, because its clock has placed it above
-     * the saves that the replica may lack. A delegated version may be retired, and a conditional one, which is behind its own
-     * publish time, may be below a change of readers (R16).
+     * the saves that the replica may lack. A service's version may be below that of a later delegation, or of a change of readers (R16).
      */
     static boolean mayAcknowledgeInGap(RecordHeader header) {
-        return header.delegation() == null && header.version() >= header.publishTimeMillis();
+        return header.type() == RecordType.ROUTER && header.version() >= header.publishTimeMillis();
     }
 
     /**

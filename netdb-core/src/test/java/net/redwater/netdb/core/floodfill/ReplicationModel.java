@@ -97,13 +97,14 @@ final class ReplicationModel {
     private static final long GAP_TIME_MILLIS = 1_000_000_000;
     private static final long[] CLOCK_STEPS_MILLIS = {0, -3_600_000, 3_600_000};
 
-    private static final RecordHeader SAVED_HEADER = createHeader(GAP_TIME_MILLIS, null);
+    private static final RecordHeader SAVED_HEADER = createHeader(RecordType.SERVICE, GAP_TIME_MILLIS, null);
 
-    /** Published before the saved version. */
-    private static final RecordHeader EARLIER_HEADER = createHeader(GAP_TIME_MILLIS - 60_000, null);
+    /** Published before the saved version. Only a router's record can recover a key. */
+    private static final RecordHeader EARLIER_HEADER = createHeader(RecordType.ROUTER, GAP_TIME_MILLIS - 60_000, null);
 
     /** Published after every gap, under a delegation that is older than the saved version's. */
     private static final RecordHeader RETIRED_HEADER = createHeader(
+            RecordType.SERVICE,
             GAP_TIME_MILLIS + 60_000,
             new Delegation(new byte[0], new byte[0], GAP_TIME_MILLIS / 1000 - 60, GAP_TIME_MILLIS, new byte[0]));
 
@@ -544,17 +545,10 @@ final class ReplicationModel {
                                 : RETIRED_HEADER.publishTimeMillis() > gapTime));
     }
 
-    private static RecordHeader createHeader(long publishTimeMillis, @Nullable Delegation delegation) {
+    private static RecordHeader createHeader(RecordType type, long publishTimeMillis, @Nullable Delegation delegation) {
         long version = delegation == null ? publishTimeMillis : delegation.getClockVersion(publishTimeMillis);
         return new RecordHeader(
-                0,
-                RecordType.SERVICE,
-                new byte[0],
-                version,
-                publishTimeMillis,
-                publishTimeMillis + 600_000,
-                new byte[0],
-                delegation);
+                0, type, new byte[0], version, publishTimeMillis, publishTimeMillis + 600_000, new byte[0], delegation);
     }
 
     /** Floodfills that are erased together and hear only each other, so that no peer remembers their write counters. */

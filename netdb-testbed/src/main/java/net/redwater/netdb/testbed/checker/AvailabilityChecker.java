@@ -104,8 +104,9 @@ final class AvailabilityChecker {
     private boolean canSave(ReplicaSet replicas, Operation publish) {
         long startMicros = publish.startMicros() - allowanceMicros;
         long endMicros = publish.endMicros() + allowanceMicros;
-        // A replica that has not caught up cannot tell whether a delegation is retired (R7).
-        if (!publish.isAnswer() && ServiceKeys.isDelegatedVersion(publish.version()) && !canAnswer(replicas, publish)) {
+        // A replica that has not caught up cannot tell whether another key of the service has saved a higher version
+        // (R7).
+        if (!publish.isAnswer() && !canAnswer(replicas, publish)) {
             return false;
         }
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The recovery of a network in which most floodfills have lost their disks together. */
 class ErasedFloodfillsTest {
@@ -30,8 +31,9 @@ class ErasedFloodfillsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(int floodfillCount) {
+    @CsvSource({"3, SAVED", "4, UNAVAILABLE"})
+    void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(
+            int floodfillCount, OperationResult.Status expectedStatus) {
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .floodfillCount(floodfillCount)
                 .relayCount(24)
@@ -42,8 +44,16 @@ class ErasedFloodfillsTest {
         restartWithErasedDisks(network.getRouters().subList(0, 3));
         network.advanceTime(15_000);
 
-        assertThat(network.getRouter(0).publish(network.createService(), network.createRecord()))
-                .isInstanceOf(OperationResult.Saved.class);
+        // A fourth floodfill may hold a higher version, so the others then store the record without acknowledging it
+        // (R7).
+        ServiceIdentity service = network.createService();
+        assertThat(network.getRouter(0).publish(service, network.createRecord()).getStatus())
+                .isEqualTo(expectedStatus);
+        assertThat(network.getRouters().subList(0, 3))
+                .allSatisfy(floodfill -> assertThat(
+                                floodfill.getNode().getStoredRecords().values())
+                        .extracting(SignedRecord::getKey)
+                        .contains(service.address().getKey()));
     }
 
     @Test

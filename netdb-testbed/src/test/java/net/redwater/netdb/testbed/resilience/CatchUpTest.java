@@ -4,6 +4,7 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFo
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -151,13 +152,39 @@ class CatchUpTest {
     }
 
     @Test
-    void successorsWithoutASourceServeTheNextPublish() {
+    void successorsWithoutASourceServeAServiceAfterItsRetention() {
         startNetwork(40);
         assertSaved(publisher, service, network.createRecord());
         getReplicas().forEach(SimulatedRouter::crash);
         assertUnavailableFor(200_000);
         ServiceRecord body = network.createRecord();
+        assertThat(publisher.publish(service, body)).isInstanceOf(OperationResult.Unavailable.class);
+        network.advanceTime(13 * 60_000);
         assertSaved(publisher, service, body);
+        assertFound(reader, service, body);
+    }
+
+    /** A delegated version is higher than any that a clock gives the master key. */
+    @Test
+    void masterKeyIsNotSavedBelowAVersionWhoseHoldersAreAway() {
+        startNetwork(40);
+        Instant issuedAt = Instant.ofEpochMilli(network.getTimeMillis());
+        assertSaved(
+                publisher,
+                service.delegate(network.getCrypto(), issuedAt, issuedAt.plusSeconds(86_400)),
+                network.createRecord());
+        List<SimulatedRouter> replicas = getReplicas();
+        replicas.forEach(SimulatedRouter::crash);
+        assertUnavailableFor(200_000);
+        SimulatedRouter master = network.getRouter(42);
+        ServiceRecord body = network.createRecord();
+
+        assertThat(master.publish(service, body)).isInstanceOf(OperationResult.Unavailable.class);
+        assertUnavailableFor(10_000);
+
+        replicas.forEach(SimulatedRouter::start);
+        network.advanceTime(10_000);
+        assertSaved(master, service, body);
         assertFound(reader, service, body);
     }
 

@@ -141,17 +141,16 @@ class PublisherRecoveryTest {
     }
 
     @Test
-    void serviceIsRepublishedWhenItsReplicasHaveLeftTheTable() {
+    void routerRecordIsRepublishedWhenItsReplicasHaveLeftTheTable() {
         SimulatedNetwork large = SimulatedNetwork.builder().floodfillCount(60).start();
-        SimulatedRouter host = large.getRouter(60);
-        ServiceRecord body = large.createRecord();
-        host.getPublisher(service).keepAlive(() -> body, new PublicationListener() {});
+        SimulatedRouter owner = large.getRouter(60);
         large.advanceTime(OPERATION_TIMEOUT_MILLIS);
         large.resolveContacts(
-                        host.getNode().getReplicas(service.address().getKey()).getMembers())
+                        owner.getNode().getReplicas(owner.getIdentity().key()).getMembers())
                 .forEach(SimulatedRouter::crash);
         large.advanceTime(240_000);
-        assertFound(large.getRouter(61), service, body);
+        assertThat(large.getRouter(61).lookup(owner.getIdentity().getLookupTarget()))
+                .isInstanceOf(OperationResult.Found.class);
     }
 
     /** Publish times follow the floodfills' clocks, so all clocks must step for the next version to be too low. */
