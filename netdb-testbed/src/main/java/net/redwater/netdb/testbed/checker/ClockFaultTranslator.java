@@ -39,6 +39,17 @@ final class ClockFaultTranslator {
                 : List.of();
     }
 
+    /** The router sees the end of a suspend as a forward step of its system clock. */
+    FaultInterval translateSuspend(Fault suspend) {
+        Period period = periodConverter.apply(suspend.interval());
+        return new FaultInterval(
+                FaultInterval.Kind.PAUSED,
+                period.fromMicros(),
+                period.untilMicros(),
+                "suspended",
+                (period.untilMicros() - period.fromMicros()) / 1000);
+    }
+
     /** Returns when a restarted floodfill may refuse queries that are dated by a median which is behind its own (R13). */
     List<FaultInterval> findReplayWindows(int routerIndex) {
         if (!plan.getRouters().get(routerIndex).isFloodfill()) {

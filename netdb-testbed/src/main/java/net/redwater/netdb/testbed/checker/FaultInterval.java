@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 
 /**
  * A period in which a router is faulty. {@code untilMicros} is {@link #NEVER} if the fault is not undone. {@code clockStepMillis} is
- * the size of the clock step that causes it, or 0.
+ * the size of the clock step that causes it, the duration of a suspend, or 0.
  */
 record FaultInterval(Kind kind, long fromMicros, long untilMicros, String description, long clockStepMillis) {
     FaultInterval(Kind kind, long fromMicros, long untilMicros, String description) {
@@ -80,6 +80,10 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
                         .filter(fault -> filter.test(fault.kind))
                         .map(fault -> new Period(fault.fromMicros, fault.untilMicros + RECOVERY_MICROS))
                         .toList());
+    }
+
+    boolean isSuspend() {
+        return kind == Kind.PAUSED && clockStepMillis > 0;
     }
 
     /** Returns whether the fault or the recovery from it overlaps the range. */

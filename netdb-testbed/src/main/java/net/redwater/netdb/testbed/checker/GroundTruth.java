@@ -80,6 +80,44 @@ final class GroundTruth {
         return hasStartedInOtherEpoch(lookup, 1);
     }
 
+    /**
+     * Returns whether the reader must not deny the key, because its suspend looks like a forward step of most clocks, and by the time
+     * before it a record is live or the key is in another epoch. Only a majority whose clocks ran throughout could refute that (R14).
+     */
+    boolean isAbsenceUnprovenAfterSuspend(Operation lookup, KeyHistory key) {
+        long wallMillis = lookup.getStartWallTimeMillis();
+        return lookup.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
+                && getRouter(lookup.routerIndex()).hasFault(suspend -> {
+                    long formerMillis = wallMillis - suspend.clockStepMillis();
+                    return suspend.isSuspend()
+                            && suspend.clockStepMillis() > clockBounds.maxErrorMillis() - clockBounds.usualErrorMillis()
+                            && suspend.untilMicros() <= lookup.endMicros()
+                            && lookup.startMicros() < suspend.untilMicros() + clockBounds.maxRetentionMillis() * 1000
+                            && wereHalfOfClocksInterrupted(suspend, lookup.endMicros())
+                            && (keySpace.getEpoch(lookup.key(), formerMillis)
+                                            != keySpace.getEpoch(lookup.key(), wallMillis)
+                                    || key.streamPublishes()
+                                            .anyMatch(publish -> publish.startMicros() <= lookup.endMicros()
+                                                    && clockBounds.getExpiryMillis(publish) > formerMillis));
+                });
+    }
+
+    /** Returns whether half of the floodfills that could verify the clock after {@code suspend} were suspended or down during it. */
+    private boolean wereHalfOfClocksInterrupted(FaultInterval suspend, long verifiedByMicros) {
+        int interruptedCount = 0;
+        int continuousCount = 0;
+        for (RouterTimeline floodfill : getListedFloodfills(suspend.fromMicros())) {
+            if (floodfill.hasFault(fault -> (fault.isSuspend() || fault.kind().isCrash())
+                    && fault.stopsProcess(suspend.fromMicros(), suspend.untilMicros())
+                    && fault.untilMicros() <= verifiedByMicros)) {
+                interruptedCount++;
+            } else if (!floodfill.isStopped(suspend.untilMicros(), suspend.untilMicros())) {
+                continuousCount++;
+            }
+        }
+        return interruptedCount >= continuousCount;
+    }
+
     /** Returns whether the publisher must refuse {@code publish}, because it started on a time by which the key is in an earlier epoch. */
     boolean isFormerEpochEarlier(Operation publish) {
         return hasStartedInOtherEpoch(publish, -1);
@@ -203,8 +241,22 @@ final class GroundTruth {
 
     /** Returns whether a majority's clock error may have dated the record of {@code publish} beyond the skew after {@code wallMillis}. */
     boolean isFutureDated(Operation publish, long wallMillis) {
-        return getMaxSigningTimeMillis(publish) > wallMillis + clockBounds.maxErrorMillis()
-                && sharesMajorityClockError(publish);
+        long maxDateMillis = wallMillis + clockBounds.maxErrorMillis();
+        return sharesMajorityClockError(publish)
+                ? getMaxSigningTimeMillis(publish) > maxDateMillis
+                : getRouter(publish.routerIndex())
+                        .hasFault(fault -> keepsMajorityTime(fault, publish)
+                                && publish.getStartWallTimeMillis() + fault.clockStepMillis() > maxDateMillis);
+    }
+
+    /** Returns whether {@code fault} was corrected before {@code publish} while most floodfills stayed wrong, and so outvoted the correction. */
+    private boolean keepsMajorityTime(FaultInterval fault, Operation publish) {
+        return fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                && fault.untilMicros() <= publish.startMicros()
+                && hasMajorityClockError(
+                        fault.untilMicros() + FaultInterval.RECOVERY_MICROS,
+                        fault.untilMicros() + FaultInterval.RECOVERY_MICROS)
+                && hasMajorityClockError(publish.startMicros(), publish.startMicros());
     }
 
     /** Returns whether the publisher's and the reader's clock errors, each within the skew, date the record beyond it for that reader. */

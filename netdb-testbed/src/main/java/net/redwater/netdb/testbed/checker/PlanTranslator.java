@@ -158,7 +158,7 @@ final class PlanTranslator {
                             fault.interval(),
                             "crashed with disk " + fault.disk()));
                 case PAUSE -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "paused"));
-                case SUSPEND -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "suspended"));
+                case SUSPEND -> faults.add(clockFaults.translateSuspend(fault));
                 case CLOCK_STEP -> faults.addAll(clockFaults.translateStep(fault));
                 case HOSTILE_FLOODFILL ->
                     faults.add(createFault(

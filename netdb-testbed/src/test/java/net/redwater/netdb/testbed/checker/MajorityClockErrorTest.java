@@ -94,6 +94,30 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
+    /** The record expires at 661 s, and the suspend ends at 700 s. */
+    @ParameterizedTest
+    @CsvSource({"12, 80, 706, 0", "11, 80, 706, 1", "12, 55, 706, 1", "12, 80, 745, 1"})
+    void sharedSuspendExcusesNoAnswerOnlyWhileTheRecordIsLiveByTheFormerTime(
+            int floodfillCount, int suspendSeconds, int lookupSecond, int violationCount) {
+        run.addSave(1, true);
+        run.addSuspend(700 - suspendSeconds, 700, SyntheticRun.READER);
+        run.addSuspend(680, 700, IntStream.range(0, floodfillCount).toArray());
+        run.addLookup(lookupSecond, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 0", "20, 1"})
+    void publisherKeepsASharedTimeUntilTheFloodfillsCorrectIt(int correctionSecond, int violationCount) {
+        run.addClockStep(200, 10, 20, SyntheticRun.PUBLISHER);
+        run.addClockStep(200, 10, correctionSecond, IntStream.range(0, 16).toArray());
+        run.addSave(30, true);
+        run.addLookup(50, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
     @Test
     void extendsNoExpiryForAPublisherWithinTheToleratedError() {
         long version = SyntheticRun.toMicros(20 - 30) / 1000;

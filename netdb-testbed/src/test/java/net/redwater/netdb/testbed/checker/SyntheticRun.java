@@ -83,6 +83,16 @@ final class SyntheticRun {
         }
     }
 
+    void addSuspend(int fromSecond, int untilSecond, int... routerIndexes) {
+        FaultInterval suspend = new FaultInterval(
+                FaultInterval.Kind.PAUSED,
+                toMicros(fromSecond),
+                toMicros(untilSecond),
+                "suspended",
+                (untilSecond - fromSecond) * 1000L);
+        IntStream.of(routerIndexes).forEach(index -> routers.get(index).faults().add(suspend));
+    }
+
     void addClockStep(long stepSeconds, double fromSecond, double untilSecond, int... routerIndexes) {
         for (int index : routerIndexes) {
             routers.get(index)
