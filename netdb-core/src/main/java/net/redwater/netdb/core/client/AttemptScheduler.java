@@ -175,7 +175,7 @@ final class AttemptScheduler {
                 }
             }
             case AWAITING_RESPONSE -> {
-                if (nowMillis >= attempts.getOverdueMillis()) {
+                if (isOverdue(nowMillis)) {
                     retryAttempt(settings.rank());
                 } else if (!tryHedge(nowMillis)) {
                     setResponseTimer(nowMillis);
@@ -191,6 +191,11 @@ final class AttemptScheduler {
             case AWAITING_PERMIT -> setTimer(deadlineMillis);
             case STOPPED -> {}
         }
+    }
+
+    /** A proxy's timeout is several times its usual time. No response is awaited for that long from a withdrawn tunnel. */
+    private boolean isOverdue(long nowMillis) {
+        return nowMillis >= attempts.getOverdueMillis() || (nowMillis >= dueMillis && attempts.isLatestWithdrawn());
     }
 
     private void retryAttempt(AttemptQueue.Rank rank) {

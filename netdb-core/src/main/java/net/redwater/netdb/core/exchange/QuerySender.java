@@ -109,7 +109,10 @@ final class QuerySender {
             return;
         }
         int usefulMask = TargetSelection.findUsefulTargets(rules, answeredMask | (expectedMask & ~avoidedMask));
-        repeatLateQueries(usefulMask, nowMillis);
+        // The retry of a read is a repetition already, and asks the targets that were late before.
+        if (relayFlow == null || uploads != null || plan.priority() != Priority.RETRY) {
+            repeatLateQueries(usefulMask, nowMillis);
+        }
         // The rules may fail, and the origin may then be able to finish on the answers of other targets.
         int otherMask = resolvedMask & ~sentMask;
         if (usefulMask != 0 && otherMask != 0 && budget.tryAcquire(DATAGRAMS_PER_QUERY * Integer.bitCount(otherMask))) {

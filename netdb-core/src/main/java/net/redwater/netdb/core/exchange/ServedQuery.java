@@ -166,7 +166,8 @@ final class ServedQuery implements IncomingRequest {
         // A shorter datagram must not trigger the reply to a longer one (R13).
         // Behind a queue the first reply is more likely late than lost. Only upkeep, such as a probe, cannot risk that.
         if (repeatedQuery.sealedPayload().length == query.sealedPayload().length
-                && (query.priority() == Priority.UPKEEP || !getFlow().isCongested())) {
+                && (query.priority() == Priority.UPKEEP
+                        || !(getFlow().isCongested() || context.loadControl().hasStandingQueue()))) {
             sendLatestDatagram(false, true);
         }
     }

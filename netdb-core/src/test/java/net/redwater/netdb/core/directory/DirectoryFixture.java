@@ -20,7 +20,7 @@ import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.membership.TableState;
-import net.redwater.netdb.core.overload.Admission;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -42,6 +42,9 @@ import net.redwater.netdb.core.wire.RequestType;
 
 /** Floodfills with a fixed table, and a client router whose tunnels are direct channels with different names. */
 final class DirectoryFixture {
+    /** A tunnel of this name loses every request. */
+    static final int SILENT_TUNNEL_NAME = 99;
+
     static final int MAX_RECORD_COUNT = 300;
     private static final int RELAY_ATTACHMENT_LIMIT = 4;
 
@@ -151,6 +154,8 @@ final class DirectoryFixture {
         Runnable listener;
         Runnable lastDemandListener;
         int firstTunnelName = 1;
+
+        boolean hasSlack = true;
         TableState tableState = TableState.WRITABLE;
         boolean knowsRetiredTables = true;
         private boolean isolated;
@@ -162,7 +167,12 @@ final class DirectoryFixture {
             host.setReceiver(
                     (source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
             channel = exchange.getDirectChannel();
-            factory = new ClientFactory(host.getEnvironment(), definition, identity, this, Admission.UNLIMITED);
+            factory = new ClientFactory(
+                    host.getEnvironment(),
+                    definition,
+                    identity,
+                    this,
+                    priority -> hasSlack || priority != Priority.OPTIONAL);
             server = new FloodfillServer(
                     host.getEnvironment(),
                     definition,
@@ -266,6 +276,9 @@ final class DirectoryFixture {
 
         @Override
         public Cancellable send(Request request, Consumer<Response> callback) {
+            if (name == SILENT_TUNNEL_NAME) {
+                return Cancellable.NONE;
+            }
             if (refusing.get()) {
                 return channel.send(request, unused -> callback.accept(Response.RELAY_BUSY));
             }

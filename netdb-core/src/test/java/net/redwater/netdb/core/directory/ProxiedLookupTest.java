@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Lookups of a key whose replicas have no bandwidth for clients. */
 class ProxiedLookupTest extends ProxyTestBase {
     @Test
-    void newClientGetsThroughWhenReplicasAreBusy() {
+    void newClientSucceedsWhenReplicasAreBusy() {
         fixture.publish(1);
         refuseLookups(replicas);
 
@@ -32,13 +32,30 @@ class ProxiedLookupTest extends ProxyTestBase {
     }
 
     @Test
-    void newClientGetsThroughWhenOneSeniorRefersAndTheOtherReplicasSendNothing() {
+    void newClientSucceedsWhenOneSeniorRefersAndTheOtherReplicasSendNothing() {
         fixture.publish(1);
         overrideHandlers(replicas, RequestType.LOOKUP, request -> {});
         refuseLookups(List.of(fixture.floodfills.get(
                 fixture.table.getReplicas(fixture.routingKey).senior().get(0))));
 
         assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void routerWithoutSlackLeavesAWithdrawnTunnelBeforeTheTimeoutOfTheProxies() {
+        fixture.publish(1);
+        keepKeyHot();
+        fixture.clientRouter.hasSlack = false;
+        List<OperationResult> results = new ArrayList<>();
+        fixture.clientRouter.firstTunnelName = DirectoryFixture.SILENT_TUNNEL_NAME;
+        client.lookup(fixture.records.service.address(), results::add);
+        fixture.clientRouter.firstTunnelName = 3;
+        fixture.clientRouter.lastDemandListener.run();
+        fixture.advanceTime(500);
+        assertThat(results).as("results of a hedge").isEmpty();
+
+        fixture.advanceTime(2000);
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
     }
 
     @Test

@@ -13,7 +13,7 @@ class SaturatedReplicasTest extends ProxyTestBase {
     }
 
     @Test
-    void lookupGetsThroughProxiesWhenNoReplicaReplies() {
+    void lookupSucceedsProxiesWhenNoReplicaReplies() {
         fixture.publish(1);
         overrideHandlers(replicas, RequestType.LOOKUP, request -> {});
 

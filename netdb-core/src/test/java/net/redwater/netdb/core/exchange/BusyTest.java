@@ -7,6 +7,8 @@ import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.wire.DatagramType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BusyTest {
     private final ExchangeNetwork network = new ExchangeNetwork(1);
@@ -45,6 +47,23 @@ class BusyTest {
             network.sendRelayed(request);
         }
         assertThat(network.findDatagrams(DatagramType.REPLY)).hasSizeBetween(80, 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, FIRST_ATTEMPT, 2", "30, FIRST_ATTEMPT, 1", "30, UPKEEP, 2"})
+    void floodfillWithAStandingQueueRepeatsOnlyRepliesToUpkeep(
+            long lagMillis, Priority priority, int expectedReplyCount) {
+        network.scheduler.setLagMillis(lagMillis);
+        for (int index = 0; index < 10; index++) {
+            network.sendRelayed(request);
+        }
+        network.links.getCapturedDatagrams().clear();
+        network.links.setFilter(datagram -> datagram.getType() != DatagramType.REPLY);
+
+        network.sendRelayed(request.withPriority(priority));
+
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(2);
+        assertThat(network.findDatagrams(DatagramType.REPLY)).hasSize(expectedReplyCount);
     }
 
     /** Precedes the next query by as many from the same source as the floodfill runs at once and queues. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -103,6 +104,16 @@ class FanOutTest {
         assertThat(network.sendRelayed(network.createLookup()).replies()).hasSize(4);
         assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(8 + 4);
         assertThat(network.getLatestDurationMillis()).isLessThan(600);
+    }
+
+    @Test
+    void relayedRetryOfAReadRepeatsNoQuery() {
+        network.setHandler(4, request -> {});
+
+        assertThat(network.sendRelayed(network.createLookup().withPriority(Priority.RETRY))
+                        .replies())
+                .hasSize(4);
+        assertThat(network.findDatagrams(DatagramType.QUERY)).hasSize(8);
     }
 
     @Test

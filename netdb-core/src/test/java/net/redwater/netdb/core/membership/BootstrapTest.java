@@ -169,7 +169,7 @@ class BootstrapTest {
     }
 
     @Test
-    void networkCarriesOnWithAllSeedsGone() {
+    void networkContinuesWithAllSeedsGone() {
         MembershipCluster cluster = MembershipCluster.start(3, 1);
         MembershipRouter plainRouter = cluster.getRouter(3);
         IntStream.range(0, 8).forEach(index -> cluster.addRouter().start().optIn());
