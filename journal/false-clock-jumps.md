@@ -45,3 +45,9 @@ error almost unnecessary: without it, 1 of 4,400 seeds with shared steps or comb
 which is within the skew. Also using the floodfills' stated jump reduced its 9 answers to 2, and was dropped. The allowance stays.
 
 Those 4,400 seeds hold as many of these patterns as about 32,000 consecutive ones, and 717388 was their only other wrong answer. So 10,000 clean seeds do not show that none is left.
+
+The first correction has a cost, which a review found. After a suspend of the whole network for 48 hours, a service's first publish on a router waits 13 minutes for its lookup, where it was
+found within 2. We kept that: the record of the former epoch may be restricted, and the publish would make it public.
+
+Seed 733196 still fails 39 lookups. Most clocks went from +25 to -50 s within 6 s, and no replica answered one reader. We infer that it dated its queries by the
+former median until its next poll. A silent lookup could trigger a poll, but floodfills could then link the two (R12).
