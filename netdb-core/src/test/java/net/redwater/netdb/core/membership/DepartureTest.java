@@ -3,9 +3,11 @@ package net.redwater.netdb.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,27 @@ class DepartureTest {
         cluster.advanceTime(1_000);
 
         assertThat(routers).allMatch(router -> router.getMembership().isWritable());
+    }
+
+    @Test
+    void removalByAMinorityIsUndoneWithinOneSlot() {
+        MembershipCluster cluster = MembershipCluster.start(12, 0);
+        MembershipRouter member = cluster.getRouter(11);
+        MembershipRouter remover = cluster.getRouter(0);
+        MembershipCluster reference = MembershipCluster.start(12, 0);
+        reference.partition(reference.getRouters(11, 12));
+        reference.waitUntil(() -> reference.getRouter(0).getFloodfills().size() == 11, 90_000);
+
+        // The member returns before the final probes, but reaches the remover only after its removal there.
+        cluster.partition(List.of(member));
+        cluster.advanceTime(reference.getWallMillis() - cluster.getWallMillis() - 5_500);
+        Set<Endpoint> endpoints = MembershipCluster.getEndpoints(List.of(member, remover));
+        cluster.getNetwork()
+                .setFilter(datagram -> !endpoints.containsAll(List.of(datagram.source(), datagram.destination())));
+        cluster.waitUntil(() -> remover.findEntry(member) == null, 6_000);
+        cluster.healPartition();
+
+        cluster.waitForAgreement(12, SlotSchedule.SLOT_MILLIS);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.admission.AdmissionControl;
 import net.redwater.netdb.core.membership.admission.AdmissionPolicy;
 import net.redwater.netdb.core.membership.admission.AdmissionVerdict;
@@ -57,7 +58,7 @@ public final class RosterMaintainer {
     private final CandidateRegistry candidates;
     private final AdmissionControl admission;
     private final GossipExchange gossip;
-    private Set<RosterDelta.Change> previousPollChanges = Set.of();
+    private Set<RosterDelta.Change> previousPollChanges = new HashSet<>();
     private @Nullable PartitionRecovery partitionRecovery;
     private @Nullable Cancellable timer;
     private Roster observedRoster;
@@ -157,7 +158,7 @@ public final class RosterMaintainer {
         Set<RosterDelta.Change> repeatedChanges = previousPollChanges;
         boolean fresh = local.isFresh() && !local.isRemovalPossible();
         PartitionRecovery recovery = partitionRecovery;
-        previousPollChanges = fresh ? new HashSet<>(delta.changes()) : Set.of();
+        previousPollChanges = new HashSet<>(fresh ? delta.changes() : List.of());
         return new RosterDelta(delta.changes().stream()
                 .filter(change -> !fresh || repeatedChanges.contains(change) || isUrgent(change))
                 .filter(change -> recovery == null || !recovery.isVetoed(change))
@@ -269,7 +270,11 @@ public final class RosterMaintainer {
 
     private void handleSlot() {
         List<RosterDelta.Change> changes = new ArrayList<>();
-        selectRemovals().forEach(member -> changes.add(RosterDelta.Change.createRemoval(member.getPosition())));
+        List<Member> removedMembers = selectRemovals();
+        removedMembers.forEach(member -> changes.add(RosterDelta.Change.createRemoval(member.getPosition())));
+        if (!removedMembers.isEmpty()) {
+            context.schedule(SlotSchedule.SLOT_MILLIS / 2, () -> verifyRemovals(removedMembers));
+        }
         if (!refresher.isIsolated()) {
             candidates
                     .takeDueMembers(local.getRoster(), slotMillis)
@@ -289,6 +294,24 @@ public final class RosterMaintainer {
                 applyDelta(delta);
             });
         }
+    }
+
+    /** A member that returns during the final probes is removed by some floodfills only. Its reply counts as the first of two polls. */
+    private void verifyRemovals(List<Member> members) {
+        List<Contact> contacts = members.stream()
+                .limit(Request.MAX_TARGETS)
+                .map(Member::getContact)
+                .toList();
+        prober.probePeers(contacts, contacts.size(), result -> {
+            List<RosterDelta.Change> listings = members.stream()
+                    .filter(member -> result.isServing(member.getPosition()))
+                    .map(RosterDelta.Change::createListing)
+                    .toList();
+            if (!listings.isEmpty()) {
+                previousPollChanges.addAll(listings);
+                refresher.refreshWidely();
+            }
+        });
     }
 
     private List<Member> selectRemovals() {
