@@ -22,6 +22,12 @@ Figures are from that scenario in the simulator, one run each, ramp included. Ea
 **Wrong guess.** We took a lower threshold for the safer one. At 150 a second, 12 keys were hot and a batch held 2 lookups, so each replica signed 195
 attestations a second, more than the direct queries that they replaced.
 
+## The cost of the threshold
+
+The p99 of `peak.toml` is 755 ms, against 729 ms in 0.1.0 and 731 ms with the counting quorums alone. Its top key is now hot, and a proxied lookup takes one more round trip. With a
+threshold of 2,000 a second, nothing is proxied and the p99 is 738 ms (one run each). We attribute the rest to the missing [hedges](hedges.md), without a measurement. The threshold stays, because the
+higher one overloads small machines.
+
 ## How the list spreads
 
 | Option | Why not |
