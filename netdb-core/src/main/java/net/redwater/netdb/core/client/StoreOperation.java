@@ -275,10 +275,13 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private int getPriceBits(Contact replica) {
         DirectoryReply reply = replies.findReply(replica);
         if (reply instanceof DirectoryReply.Busy busy && busy.priceBits() > 0) {
-            // Waiting lowers only a load price.
-            boolean isAccepted = busy.isSpacePrice()
-                    || busy.priceBits() <= context.workBudget().getMaxBits(routingKey);
-            return isAccepted ? busy.priceBits() : Integer.MAX_VALUE;
+            // A space price neither falls with waiting nor rises with the bits paid, so a full margin costs only time.
+            if (busy.isSpacePrice()) {
+                return Math.max(busy.priceBits(), WorkSolver.MAX_OVERPAID_BITS - 1);
+            }
+            return busy.priceBits() <= context.workBudget().getMaxBits(routingKey)
+                    ? busy.priceBits()
+                    : Integer.MAX_VALUE;
         }
         return reply instanceof DirectoryReply.Stored ? 0 : Integer.MAX_VALUE;
     }

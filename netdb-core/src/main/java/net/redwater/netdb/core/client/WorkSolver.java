@@ -13,7 +13,7 @@ final class WorkSolver {
     private static final long SLICE_INTERVAL_MILLIS = 1;
 
     /** Solving for this many bits takes 256 slices on average. More would take longer than the attempt that a margin can save. */
-    private static final int MAX_OVERPAID_BITS = 18;
+    static final int MAX_OVERPAID_BITS = 18;
 
     private final Environment environment;
     private final Runnable solutionListener;

@@ -155,6 +155,27 @@ class BusyClientTest {
     }
 
     @Test
+    void publisherOvertakesARisingSpacePriceWithItsFirstSolution() {
+        List<IncomingRequest> refusedQueries = new ArrayList<>();
+        for (DirectoryFixture.Router router : fixture.getClosest()) {
+            router.handlerOverrides.put(RequestType.STORE, request -> {
+                int paidBits = ProofOfWork.countBits(fixture.records.crypto, StoreQuery.decode(request.getPayload()));
+                if (paidBits >= 16) {
+                    router.server.handleRequest(request);
+                    return;
+                }
+                if (paidBits > 0) {
+                    refusedQueries.add(request);
+                }
+                request.refuse(new DirectoryReply.Busy(2000, paidBits == 0 ? 8 : 16, true).encode());
+            });
+        }
+
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+        assertThat(refusedQueries).as("refused queries with a proof of work").isEmpty();
+    }
+
+    @Test
     void workCountsForOneRoutingKeyAndOneVersionOnly() {
         CryptoSuite crypto = fixture.records.crypto;
         VersionStamp stamp = new VersionStamp(1, 2);
