@@ -347,3 +347,35 @@ A model that had written none of these changes reviewed them on `e0e319d7`. It a
 | The p99 of `peak.toml` is no worse | **Missed:** 756 ms with seed 1, for 729 ms in release 0.1.0 and 731 ms with the counting quorums alone. None of 383,137 lookups failed. |
 | The Sybil matrix | All 128 cases pass. |
 | How soon a stolen key works again | The threat model counted only from the last publish, and `docs/services.md` said that the service must stop for 13 minutes. It took 275 s after a crash. Both now count from the host's death too. |
+
+## The eighth review
+
+A model that had written none of these changes reviewed them on `04c7e751`. No change of the checker excuses a wrong answer. Three excused too many failed calls.
+The same model narrowed those, so the corrections have had no review. Each has a test that fails with the former checker, and 250 seeds with lost disks, outages, suspends or clock steps pass.
+
+| Change | Verdict |
+|---|---|
+| Every service's publish needs caught-up replicas (`05e6ba92`) | Less strict, and forced by R7. **It was too wide:** 3 lost disks excused publishes while any one replica stayed faulty, although the seniors were a source. A third of the seniors must now have been faulty. |
+| `CatchUpTest`, `ErasedFloodfillsTest` (`05e6ba92`) | Less strict, and forced: the absent replicas may hold a higher version. Both expect exactly `UNAVAILABLE`. With the former rule, the new test of the master key gets a false `SAVED`. |
+| `PublisherRecoveryTest` (`05e6ba92`) | The 240 s could not stay for a service, but the replacement tested only a router's record. A hosted service is tested again, with one retention more. |
+| `ReplicationModel` (`05e6ba92`) | As strict. It has no master key's version below a delegated one, so only `CatchUpTest` covers the new rule. |
+| Two skews before a publish (`d92dfcf5`) | Forced: R3 stores the record in that epoch. A test now fixes the boundary. |
+| `NetworkSuspendTest` (`d92dfcf5`) | New. It accepts an outage of 12 to 14 minutes for a first publish in a later epoch, which R16 forces. |
+| A floodfill that restarts paused; the date of a record (`0ac57ddf`) | Forced, and tested from both sides. The excuse for a rollback is unchanged. |
+| The former time after a shared suspend (`52fb5895`) | Forced. **It was too wide** by one skew, in which R3 has stored the record in both epochs. |
+| A publisher that keeps a majority's time (`52fb5895`) | **It was too wide:** it excused a save whose recorded date was right, and any later error of the floodfills revived it, even a backward one. The same forward steps must now last from the correction to the publish, and a saved record's date decides. |
+
+### The product
+
+The tests of `18752bb6` and `05e6ba92` fail without their fixes. A publisher that starts after a backward step gets no `SAVED` either, with or without its disk and a restart of the floodfills.
+The changes to tunnels, polls, removals, backoff and prices were only read, and showed no wrong answer, lost record or leak. One defect was reproduced on `8247cdcf`.
+
+| Case | Result | Cause |
+|---|---|---|
+| Sybils own the closest group, no senior answers, and the Sybils serve an old, unexpired version whose list lacks the reader. | `REJECTED` as `NOT_AUTHORIZED` without 3 seniors. Hostile replicas are outside "No wrong answer". | `ReadTally.hasLiveBody` takes an unreadable body for a live one. |
+
+### The excuses, against `153d6e8`
+
+**The text still has more.** The two forms remain, one narrower, and young backups replace an assumption. Two are additional: expiry by a majority's wrong time, which
+the checker accepts, and an unused epoch, which it reports. A publish below a saved version is fixed for services, but [remains for a router's key](readiness-by-version.md#known-limit).
+By an [earlier comparison](#the-known-wrong-answers-against-153d6e8), the older code had all of these, unstated.

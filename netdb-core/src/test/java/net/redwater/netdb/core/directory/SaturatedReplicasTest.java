@@ -13,7 +13,7 @@ class SaturatedReplicasTest extends ProxyTestBase {
     }
 
     @Test
-    void lookupSucceedsProxiesWhenNoReplicaReplies() {
+    void lookupSucceedsThroughProxiesWhenNoReplicaReplies() {
         fixture.publish(1);
         overrideHandlers(replicas, RequestType.LOOKUP, request -> {});
 

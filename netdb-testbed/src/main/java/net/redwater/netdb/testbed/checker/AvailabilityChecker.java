@@ -105,9 +105,10 @@ final class AvailabilityChecker {
     private boolean canSave(ReplicaSet replicas, Operation publish) {
         long startMicros = publish.startMicros() - allowanceMicros;
         long endMicros = publish.endMicros() + allowanceMicros;
-        // A replica that has not caught up cannot tell whether another key of the service has saved a higher version
-        // (R7).
-        if (!publish.isAnswer() && !canAnswer(replicas, publish)) {
+        // A replica acknowledges no service's version before its catch-up (R7). Two thirds of the seniors are a source.
+        if (!publish.isAnswer()
+                && !canAnswer(replicas, publish)
+                && !replicas.seniors().hasTolerableFaults(replicas.findLastRecovery(startMicros), endMicros)) {
             return false;
         }
         return replicas.holdsInBothGroups(group -> group.isBelowOneThird(

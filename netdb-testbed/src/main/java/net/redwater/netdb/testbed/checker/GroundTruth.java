@@ -86,15 +86,17 @@ final class GroundTruth {
      */
     boolean isAbsenceUnprovenAfterSuspend(Operation lookup, KeyHistory key) {
         long wallMillis = lookup.getStartWallTimeMillis();
+        long maxSkewMillis = clockBounds.maxErrorMillis() - clockBounds.usualErrorMillis();
         return lookup.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
                 && getRouter(lookup.routerIndex()).hasFault(suspend -> {
                     long formerMillis = wallMillis - suspend.clockStepMillis();
                     return suspend.isSuspend()
-                            && suspend.clockStepMillis() > clockBounds.maxErrorMillis() - clockBounds.usualErrorMillis()
+                            && suspend.clockStepMillis() > maxSkewMillis
                             && suspend.untilMicros() <= lookup.endMicros()
                             && lookup.startMicros() < suspend.untilMicros() + clockBounds.maxRetentionMillis() * 1000
                             && wereHalfOfClocksInterrupted(suspend, lookup.endMicros())
-                            && (keySpace.getEpoch(lookup.key(), formerMillis)
+                            // A record is also stored in an epoch that begins within the skew (R3).
+                            && (keySpace.getEpoch(lookup.key(), formerMillis + maxSkewMillis)
                                             != keySpace.getEpoch(lookup.key(), wallMillis)
                                     || key.streamPublishes()
                                             .anyMatch(publish -> publish.startMicros() <= lookup.endMicros()
@@ -244,19 +246,32 @@ final class GroundTruth {
         long maxDateMillis = wallMillis + clockBounds.maxErrorMillis();
         return sharesMajorityClockError(publish)
                 ? getMaxSigningTimeMillis(publish) > maxDateMillis
-                : getRouter(publish.routerIndex())
-                        .hasFault(fault -> keepsMajorityTime(fault, publish)
-                                && publish.getStartWallTimeMillis() + fault.clockStepMillis() > maxDateMillis);
+                : mayBeDatedAfter(publish, maxDateMillis)
+                        && getRouter(publish.routerIndex())
+                                .hasFault(fault -> keepsMajorityTime(fault, publish)
+                                        && publish.getStartWallTimeMillis() + fault.clockStepMillis() > maxDateMillis);
+    }
+
+    /** The history has a record's expiry, and so its date, only if {@code publish} was saved. */
+    private boolean mayBeDatedAfter(Operation publish, long wallMillis) {
+        return publish.expiresAtMillis() == 0
+                || publish.expiresAtMillis() - clockBounds.serviceLifetimeMillis() > wallMillis;
     }
 
     /** Returns whether {@code fault} was corrected before {@code publish} while most floodfills stayed wrong, and so outvoted the correction. */
     private boolean keepsMajorityTime(FaultInterval fault, Operation publish) {
-        return fault.kind() == FaultInterval.Kind.WRONG_CLOCK
-                && fault.untilMicros() <= publish.startMicros()
-                && hasMajorityClockError(
-                        fault.untilMicros() + FaultInterval.RECOVERY_MICROS,
-                        fault.untilMicros() + FaultInterval.RECOVERY_MICROS)
-                && hasMajorityClockError(publish.startMicros(), publish.startMicros());
+        if (fault.kind() != FaultInterval.Kind.WRONG_CLOCK || fault.untilMicros() > publish.startMicros()) {
+            return false;
+        }
+        List<RouterTimeline> table = getListedFloodfills(fault.untilMicros());
+        long aheadCount = table.stream()
+                .filter(floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
+                        && step.clockStepMillis() > 0
+                        && step.fromMicros() <= fault.untilMicros() + FaultInterval.RECOVERY_MICROS
+                        && step.untilMicros() > fault.untilMicros()
+                        && step.overlaps(publish.startMicros(), publish.startMicros())))
+                .count();
+        return 2 * aheadCount >= table.size();
     }
 
     /** Returns whether the publisher's and the reader's clock errors, each within the skew, date the record beyond it for that reader. */

@@ -14,6 +14,8 @@ import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AvailabilityCheckerTest {
     private static final OperationResult UNAVAILABLE = new OperationResult.Unavailable("timeout");
@@ -71,6 +73,26 @@ class AvailabilityCheckerTest {
         run.addPublish(15, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"119, 0", "120, 1"})
+    void excusesAPublishByTheFaultsOfItsFormerEpochForTwoSkews(int secondsAfterRotation, int violationCount) {
+        run.addFault(CRASHED, 610, 630, 0, 1, 2);
+        run.addPublish(SyntheticRun.ROTATION_SECOND + secondsAfterRotation, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "2, 1"})
+    void lostDisksExcuseAPublishOnlyIfTheSeniorsWereNoSource(int pausedSeniorCount, int violationCount) {
+        run.addFault(DISK_LOSS, 10, 11, 0, 1, 2);
+        run.addFault(PAUSED, 10, 60, 3);
+        run.addFault(PAUSED, 10, 30, IntStream.range(16, 16 + pausedSeniorCount).toArray());
+        run.addPublish(36, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isEqualTo(violationCount);
     }
 
     @Test

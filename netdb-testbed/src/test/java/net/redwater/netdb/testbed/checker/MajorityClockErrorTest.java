@@ -108,14 +108,39 @@ class MajorityClockErrorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 0", "20, 1"})
-    void publisherKeepsASharedTimeUntilTheFloodfillsCorrectIt(int correctionSecond, int violationCount) {
+    @CsvSource({"87, 0", "86, 1"})
+    void sharedSuspendExcusesNoAnswerOnlyIfTheRotationIsOverOneSkewAfterTheFormerTime(
+            int suspendSeconds, int violationCount) {
+        run.addSuspend(520 - suspendSeconds, 520, SyntheticRun.READER);
+        run.addSuspend(500, 520, IntStream.range(0, 12).toArray());
+        run.addLookup(526, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 200, 0", "20, 200, 1", "40, 0, 1"})
+    void publisherKeepsASharedTimeUntilTheFloodfillsCorrectIt(
+            int correctionSecond, int dateOffsetSeconds, int violationCount) {
         run.addClockStep(200, 10, 20, SyntheticRun.PUBLISHER);
         run.addClockStep(200, 10, correctionSecond, IntStream.range(0, 16).toArray());
-        run.addSave(30, true);
+        long version = SyntheticRun.toMicros(30 + dateOffsetSeconds) / 1000;
+        run.addPublish(30, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
         run.addLookup(50, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
+    @Test
+    void laterErrorOfTheFloodfillsDoesNotRestoreThePublishersFormerTime() {
+        run.addSave(1, true);
+        run.addClockStep(200, 10, 20, SyntheticRun.PUBLISHER);
+        run.addClockStep(200, 10, 40, IntStream.range(0, 16).toArray());
+        run.addClockStep(-200, 100, 120, IntStream.range(0, 16).toArray());
+        run.addPublish(110, UNAVAILABLE);
+        run.addLookup(130, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isOne();
     }
 
     @Test

@@ -141,6 +141,23 @@ class PublisherRecoveryTest {
     }
 
     @Test
+    void serviceIsRepublishedOneRetentionAfterItsReplicasHaveLeftTheTable() {
+        SimulatedNetwork large = SimulatedNetwork.builder().floodfillCount(60).start();
+        SimulatedRouter host = large.getRouter(60);
+        ServiceRecord body = large.createRecord();
+        host.getPublisher(service).keepAlive(() -> body, new PublicationListener() {});
+        large.advanceTime(OPERATION_TIMEOUT_MILLIS);
+        large.resolveContacts(
+                        host.getNode().getReplicas(service.address().getKey()).getMembers())
+                .forEach(SimulatedRouter::crash);
+        large.advanceTime(240_000
+                + large.getDefinition()
+                        .parameters()
+                        .getRetentionMillis(service.address().getRecordType()));
+        assertFound(large.getRouter(61), service, body);
+    }
+
+    @Test
     void routerRecordIsRepublishedWhenItsReplicasHaveLeftTheTable() {
         SimulatedNetwork large = SimulatedNetwork.builder().floodfillCount(60).start();
         SimulatedRouter owner = large.getRouter(60);
