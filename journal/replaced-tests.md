@@ -379,3 +379,5 @@ The changes to tunnels, polls, removals, backoff and prices were only read, and 
 **The text still has more.** The two forms remain, one narrower, and young backups replace an assumption. Two are additional: expiry by a majority's wrong time, which
 the checker accepts, and an unused epoch, which it reports. A publish below a saved version is fixed for services, but [remains for a router's key](readiness-by-version.md#known-limit).
 By an [earlier comparison](#the-known-wrong-answers-against-153d6e8), the older code had all of these, unstated.
+
+The denials by Sybils that these two reviews found, by expired entry points and by an old list of clients, are fixed. `HostileClosestGroupTest` has both cases.

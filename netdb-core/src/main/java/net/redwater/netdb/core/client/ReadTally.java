@@ -133,7 +133,7 @@ final class ReadTally {
                 || hasLiveBody();
     }
 
-    /** Returns whether the newest record is live, and so is an entry point, if this reader may see them. */
+    /** Returns whether the newest record is live, and has a live entry point that this reader may see. */
     private boolean hasLiveBody() {
         if (!hasLiveRecord()) {
             return false;
@@ -141,7 +141,7 @@ final class ReadTally {
         Environment environment = context.environment();
         try {
             RecordBody body = BodyCodec.decode(environment.crypto(), target, Objects.requireNonNull(getNewestRecord()));
-            return body == null || body.findLivePart(environment.clock().getSystemTimeMillis()) != null;
+            return body != null && body.findLivePart(environment.clock().getSystemTimeMillis()) != null;
         } catch (MalformedMessageException exception) {
             return false;
         }

@@ -129,7 +129,7 @@ final class ReadinessTracker {
     }
 
     /**
-     * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A delegated or conditional
+     * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A service's
      * version must wait for the catch-up, which may show a higher one. Before a gap for a new table starts, the old table shows that.
      */
     boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {

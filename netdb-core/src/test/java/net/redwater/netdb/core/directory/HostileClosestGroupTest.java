@@ -167,6 +167,19 @@ class HostileClosestGroupTest {
         assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
     }
 
+    @Test
+    void sybilsAloneCannotRejectAReaderWithAnOldRestrictedVersion() {
+        ServiceRecord oldBody = new ServiceRecord(List.of(), Map.of(), List.of());
+        OperationResult oldResult = fixture.awaitResult(
+                callback -> fixture.clientRouter.createPublisher().publish(oldBody, callback));
+        fixture.advanceTime(6000);
+        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Saved.class);
+        sybils.forEach(sybil -> sybil.serveRecord(oldResult.getServedRecord()));
+        crashSeniors(8);
+
+        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
     private void overrideLookups(RequestHandler handler) {
         sybils.forEach(sybil -> sybil.handlerOverrides.put(RequestType.LOOKUP, handler));
     }
