@@ -1,0 +1,83 @@
+# The remaining failed calls
+
+## Problem
+
+3 to 5 of 10,000 random scenarios failed calls inside the preconditions. Of 33 such seeds from recent commits, 29 failed on `e0e319d7`, and 5 fail on
+`04c7e751`. We traced attempts, replies, builds, polls and gaps. Any change of timing hides most such seeds, so each fix has a focused test.
+**Harsh** seeds below come from a patched generator that always selects 2% loss and round trips of up to 400 ms per link.
+
+## Causes in the routers
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 278646, 278814; probably 248150, 248566, 249118, 276822 | A router repaired no cell for 5 s after any uplink queue. At 2% loss, a response of 4 fragments is then lost in 1 of 5 attempts, and only 3 attempts fit into a call. | A loss that a later cell proves is repaired without slack too. |
+| 240595, 280435, 331091, 430099, 877075 | A filling store raised its space price by about 3 bits per round trip. The publisher used 3 or 4 attempts to follow it, and its doubled margin then asked for up to 21 bits. | A margin ends at 18 bits, and a space price gets all of it at once. |
+| 267948, 287096, 624629 | A call inherited the publisher's backoff of up to 8 s, and sent no attempt after the replicas had recovered. | Each call of the application resets the backoff. |
+| 244556; also 246506, 267948, 287096 | After a restart or a suspend, a floodfill refuses stores until up to three polls have ended. Each waited 2 s for silent peers, and a poll of 5 often failed. | While saves wait for it, a poll asks 15 and waits 0.9 s, as at a start. |
+| 266461, 860893 | Suspended floodfills returned during the final probes. One or two others removed them, and read the wrong replicas for 25 to 30 s. | A reply of a removed member counts as the first of the two polls that restore it. |
+| 271334 | The relay sample held only 2 floodfills. They became standby first hops, through which no path exists. They never failed, so every tunnel through the recovered sticky hops was retired. | Such a sample yields no first hop. |
+
+These changes add 59 lines to netdb-core.
+
+### Link repair without slack
+
+240 harsh `UPLINK_SURGE` seeds from 800,000. Failures include the excused ones. Slow lookups began at 22 s or later, as the surges end, and took over 5 s.
+
+| Repair without slack | Failed lookups | Failed publishes | Slow lookups | Failing seeds |
+|---|---|---|---|---|
+| None | 33,346 | 1,178 | 4,035 | 8 |
+| **Gaps** | 29,093 | 979 | 3,245 | 3 |
+| Gaps, and a missing last fragment after 200 ms | 29,582 | 1,038 | 3,408 | 2 |
+| All, unless the router is overloaded | 34,496 | 1,093 | 3,729 | 2 |
+| That, and gaps always | 32,948 | 1,098 | 3,491 | 1 |
+
+The counts of failing seeds are too small to rank the variants, so we chose by the other columns. On 240 other seeds from 810,000, the committed change took
+failed lookups from 15,271 to 13,402, slow ones from 1,208 to 817, failed publishes from 274 to 295, and failing seeds from 4 to 3. It is not measured on real sockets.
+
+Our first guess was to delete the condition on slack. On 200 seeds that raised the excused failures from 29,321 to 34,284. Deleting it only for
+retransmissions gave 29,757, because no receiver reported its gaps.
+
+### Prices
+
+Limiting the margin to 18 bits fixed three seeds, but not 240595 and 877075, whose time went into attempts. Paying a space price's margin at once,
+on 500 harsh `SMALL_STORES` seeds from 800,000:
+
+| | Publishes over 5 s | Over 7 s | Failed |
+|---|---|---|---|
+| The limit alone | 1,144 | 58 | 1 |
+| **And 18 bits at once** | 90 | 2 | 0 |
+
+A new key in a store that is over half full now costs 262,000 hashes on average instead of 512 or more, and these seeds take 80 s to simulate instead of 58.
+We did not try the same for load prices, which rise with what publishers pay.
+
+## Causes in the checker
+
+These changes widen excuses.
+
+| Seeds | Why no router can succeed | The checker now |
+|---|---|---|
+| 9 of 700 `SUSPENDS` seeds, such as 830229 | Since `a656e132`, a reader denies no record that is live by the time before a shared step. A suspend of most floodfills looks the same. A minority that ran throughout and agrees with the new time may lie, or may have stepped earlier. | Excuses `UNAVAILABLE` for a key without a live record, if the reader was suspended for over the skew, half of the floodfills were suspended or down meanwhile, and the former time has a live record or another epoch. |
+| 240390 | 7 of 9 floodfills restarted, but 3 of them were paused and sent nothing. The others could not know that the network had restarted. | Does not count those toward a restart of the network, for failed calls only. |
+| 106316 | The publisher's clock was 25 s ahead when it signed, and the reader's 50 s behind. The history has only the offset at the end of the publish, which was 0. | Uses the record's date, if that is within the skew of the true time. |
+| 835660 | The publisher's clock was corrected while most floodfills stayed 15 minutes ahead, so it kept their time. | Counts that publisher as sharing the error. |
+
+## Open causes
+
+| Seeds | Cause | State |
+|---|---|---|
+| 235542, 880862 | As a surge ends, three attempts in a row get no response, and each waits about 3 s. We did not trace where they are lost. | Fail. |
+| 269526, 876822; 248982 | Relays or replicas still refuse 6 to 10 s after a surge, or refuse more than the checker's overload allows. | The first two fail. With 880862 and 883966, 3 of 1,500 seeds of `UPLINK_SURGE` and `SMALL_STORES` were surges that failed. |
+| 883966 | A late build and its replacement both completed, with the same first two relays. Those refused every attempt, and nearly all other builds were refused. | Fails. |
+| 258543, 868463 | The seniors were cut off, and the record had apparently expired by the reader's clock, which was 25 s ahead. The clock was corrected under 2 s before the deadline, and its verification waited 2 s for silent peers. | Fail. A shorter wait would take slow peers that disagree for silent ones. |
+| 274352 | The reader dated its queries 23 s ahead, apparently by samples from a step that had been undone. Replicas had then stepped back by 50 s, and dropped the queries as future-dated. | Fails. |
+| 668441 | Failed publishes stored a version only in the old epoch, because the new replicas were paused. A reader accepted it, and had to refuse the older version after the rotation. | Fails. Keeping that record in memory would answer. |
+| 271247 | A partition healed during the final probes, and half of the floodfills removed 1 to 6 members. Those found their entries disputed, and refused stores for 75 s. | Passes by its timing. |
+| 233356 | A version's date was ahead, apparently inherited from a forward step. A backward step during the publish made it future-dated. | Passes by its timing. |
+| 284368, 330342 | A partition broke all tunnels, and the first new one took 5 to 7 s. The lookups repeated on the broken tunnels every 400 ms and then sent nothing for 2 s, in 330342 although a new tunnel existed. We infer an empty hedge budget. | Pass by their timing. |
+| 312266 | After a restart with an empty disk, a poll, two clock probes and a survey each waited for paused floodfills. | Passes by its timing. |
+| 246506 | 3 of 4 floodfills lost their disks, and had no relay sample for 15 s. | Passes; the faster polls save only about 1 s of that. |
+
+By the code, a floodfill whose first pings fall into a partition excludes those relays from its pool until their next versions, which would explain the sample in 271334.
+Ignoring a round in which no relay answers would let a flood of false records direct repeated pings at a third party (R13), so we kept the rule.
+
+241260, 258187 and 270774 no longer failed on `e0e319d7`, and are not traced. On `04c7e751`, 1,600 seeds from 890,000 have no violation.
