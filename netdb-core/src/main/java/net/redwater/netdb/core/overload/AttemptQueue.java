@@ -193,7 +193,7 @@ public final class AttemptQueue {
 
         /** Records the refusal of an attempt that began at {@code attemptStartMillis}. */
         public void recordRefusal(long attemptStartMillis) {
-            lane.window.decreaseSize(CongestionWindow.REFUSAL_DECREASE_FRACTION, attemptStartMillis, getNowMillis());
+            lane.window.recordRefusal(attemptStartMillis, getNowMillis());
         }
 
         /** Returns the permit or stops waiting, whichever applies. */

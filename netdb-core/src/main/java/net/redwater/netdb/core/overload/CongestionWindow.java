@@ -9,7 +9,7 @@ final class CongestionWindow {
 
     static final double REFUSAL_DECREASE_FRACTION = 0.3;
 
-    /** Congestion lasts this long after a decrease. Slow start resumes then, or proportionally sooner after a smaller one than a refusal's. */
+    /** Congestion lasts this long after a decrease. Slow start resumes then, or proportionally sooner after one below {@link #REFUSAL_DECREASE_FRACTION}. */
     static final long CONGESTION_MILLIS = 4000;
 
     /** The growth per round trip during congestion. */
@@ -17,8 +17,17 @@ final class CongestionWindow {
 
     private double size = INITIAL_SIZE;
     private int permitCount;
+
+    /**
+     * {@code permitCount} when the latest permit was issued. The current count understates the usage, because an event loop handles
+     * a whole batch of responses before it reissues their permits. See journal/lookup-bursts.md.
+     */
+    private int usedPermitCount;
+
     private long decreasedAtMillis = Long.MIN_VALUE;
     private long slowStartMillis = Long.MIN_VALUE;
+    private double sizeBeforeDecrease;
+    private double decreaseFraction;
 
     boolean isOpen() {
         return permitCount + 1 <= size;
@@ -34,6 +43,7 @@ final class CongestionWindow {
 
     void addPermit() {
         permitCount++;
+        usedPermitCount = permitCount;
     }
 
     void removePermit() {
@@ -51,11 +61,23 @@ final class CongestionWindow {
     /** An attempt that began before the latest decrease causes no other, so there is at most one per round trip. */
     void decreaseSize(double fraction, long attemptStartMillis, long nowMillis) {
         if (attemptStartMillis >= decreasedAtMillis) {
-            size = Math.max(MIN_SIZE, Math.min(size, getUsableSize()) * (1 - fraction));
-            decreasedAtMillis = nowMillis;
-            slowStartMillis = Math.max(
-                    slowStartMillis,
-                    nowMillis + (long) (CONGESTION_MILLIS * Math.min(1, fraction / REFUSAL_DECREASE_FRACTION)));
+            beginDecrease(nowMillis);
+            applyDecrease(fraction);
+        }
+    }
+
+    /**
+     * The first refusal of a round trip removes {@link #INITIAL_SIZE} permits and each further one removes one, up to {@link
+     * #REFUSAL_DECREASE_FRACTION} of the size. A large window thus falls to about the number of attempts that were admitted.
+     */
+    void recordRefusal(long attemptStartMillis, long nowMillis) {
+        int removedCount = 1;
+        if (attemptStartMillis >= decreasedAtMillis) {
+            beginDecrease(nowMillis);
+            removedCount = INITIAL_SIZE;
+        }
+        if (decreaseFraction < REFUSAL_DECREASE_FRACTION) {
+            applyDecrease(Math.min(REFUSAL_DECREASE_FRACTION, decreaseFraction + removedCount / sizeBeforeDecrease));
         }
     }
 
@@ -64,7 +86,21 @@ final class CongestionWindow {
         size = Math.max(size, permitCount);
     }
 
+    private void beginDecrease(long nowMillis) {
+        sizeBeforeDecrease = Math.max(MIN_SIZE, Math.min(size, getUsableSize()));
+        decreaseFraction = 0;
+        decreasedAtMillis = nowMillis;
+    }
+
+    private void applyDecrease(double fraction) {
+        decreaseFraction = fraction;
+        size = Math.max(MIN_SIZE, sizeBeforeDecrease * (1 - fraction));
+        slowStartMillis = Math.max(
+                slowStartMillis,
+                decreasedAtMillis + (long) (CONGESTION_MILLIS * Math.min(1, fraction / REFUSAL_DECREASE_FRACTION)));
+    }
+
     private double getUsableSize() {
-        return 2.0 * permitCount;
+        return 2.0 * usedPermitCount;
     }
 }

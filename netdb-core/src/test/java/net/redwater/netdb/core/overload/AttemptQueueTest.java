@@ -45,6 +45,33 @@ class AttemptQueueTest {
     }
 
     @Test
+    void windowDoublesIfAllResponsesAreHandledBeforeTheNextDispatch() {
+        submitTickets(lane, 1000);
+
+        List<Integer> counts = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
+            counts.add(started.size());
+            completeWithoutDispatch(started.size());
+            network.getScheduler().advanceTime(100);
+        }
+
+        assertThat(counts).containsExactly(8, 16, 32, 64);
+    }
+
+    @Test
+    void refusalAtTheEndOfABatchOfResponsesShrinksTheWindowOnlyByItsFraction() {
+        submitTickets(lane, 1000);
+
+        completeWithoutDispatch(7);
+        AttemptQueue.Ticket refusedTicket = started.remove(0);
+        refusedTicket.recordRefusal(0);
+        refusedTicket.release();
+        network.getScheduler().advanceTime(0);
+
+        assertThat(started).hasSize((int) ((8 + 7) * (1 - CongestionWindow.REFUSAL_DECREASE_FRACTION)));
+    }
+
+    @Test
     void refusalsShrinkTheWindowOncePerRoundTripButNotBelowItsMinimum() {
         submitTickets(lane, 1000);
         completeRoundTrip(AttemptQueue.Ticket::recordResponse);
@@ -56,6 +83,23 @@ class AttemptQueueTest {
         }
 
         assertThat(counts).containsExactly(11, 7, 5, 4, 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 248, 496", "10, 239, 478", "40, 209, 209", "256, 179, 179"})
+    void largeWindowShrinksAndPausesSlowStartInProportionToItsRefusals(
+            int refusalCount, int expectedSize, int expectedLaterSize) {
+        submitTickets(lane, 4000);
+        IntStream.range(0, 5).forEach(round -> completeRoundTrip(AttemptQueue.Ticket::recordResponse));
+        assertThat(started).hasSize(256);
+
+        started.subList(0, refusalCount).forEach(ticket -> ticket.recordRefusal(0));
+        completeRoundTrip(ticket -> {});
+        assertThat(started).hasSizeBetween(expectedSize - 1, expectedSize);
+
+        network.getScheduler().advanceTime(1000);
+        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        assertThat(started).hasSizeBetween(expectedLaterSize - 2, expectedLaterSize);
     }
 
     @Test
@@ -193,6 +237,15 @@ class AttemptQueueTest {
         AttemptQueue.Ticket ticket = targetLane.createTicket();
         ticket.acquirePermit(rank, () -> started.add(ticket));
         return ticket;
+    }
+
+    /** Handles {@code responseCount} responses before any timer runs, as an event loop does that drains its socket. */
+    private void completeWithoutDispatch(int responseCount) {
+        for (int index = 0; index < responseCount; index++) {
+            AttemptQueue.Ticket ticket = started.remove(0);
+            ticket.recordResponse();
+            ticket.release();
+        }
     }
 
     private void completeRoundTrip(Consumer<AttemptQueue.Ticket> outcome) {
