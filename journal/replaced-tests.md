@@ -381,3 +381,8 @@ the checker accepts, and an unused epoch, which it reports. A publish below a sa
 By an [earlier comparison](#the-known-wrong-answers-against-153d6e8), the older code had all of these, unstated.
 
 The denials by Sybils that these two reviews found, by expired entry points and by an old list of clients, are fixed. `HostileClosestGroupTest` has both cases.
+
+## The saturation check of `ProcessorOverloadTest`
+
+It required a median above 700 ms at 3 times the load, to show that the hosts were saturated. Omitting repeated replies behind a processor queue lowered that to 672 ms. A further run
+at 3.5 times the load now has that assertion, and must also recover without a violation. The goodput at 8 times is compared with the better of the two. All other limits are unchanged.

@@ -46,9 +46,10 @@ class ProcessorOverloadTest {
     @Test
     void saturatedHostsKeepTheirGoodputAndRefuseTheRest() {
         JsonNode peakReport = runSurge(3);
+        JsonNode saturatedReport = runSurge(3.5);
         JsonNode report = runSurge(8);
 
-        assertThat(peakReport.at("/timeline/5/lookup_p50_ms").asDouble())
+        assertThat(saturatedReport.at("/timeline/5/lookup_p50_ms").asDouble())
                 .as("latency of saturated hosts")
                 .isGreaterThan(700);
         assertThat(peakReport.at("/lookups/failed_count").asLong())
@@ -57,10 +58,11 @@ class ProcessorOverloadTest {
         assertThat(getGoodput(peakReport))
                 .as("goodput of 960 offered lookups a second")
                 .isGreaterThan(0.85 * 960);
-        assertThat(getGoodput(report)).isGreaterThan(0.9 * getGoodput(peakReport));
+        assertThat(getGoodput(report))
+                .isGreaterThan(0.9 * Math.max(getGoodput(peakReport), getGoodput(saturatedReport)));
         assertThat(report.at("/segments/0/success_p50_ms").asDouble()).isLessThan(1500);
         assertThat(report.at("/lookups/failed_count").asLong()).isPositive();
-        for (JsonNode each : List.of(peakReport, report)) {
+        for (JsonNode each : List.of(peakReport, saturatedReport, report)) {
             assertThat(each.at("/lookups/by_status/BUSY").asLong())
                     .isEqualTo(each.at("/lookups/failed_count").asLong());
             assertThat(each.get("violations")).allMatch(count -> count.asLong() == 0);
