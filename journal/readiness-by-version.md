@@ -36,6 +36,9 @@ unreachable, the master key's publish was `SAVED`, and lost to the older record 
 A default publish waited already, because it is either conditional or preceded by a lookup. Only withdrawals, publishes with `widen_readers` and the scenarios' services
 did not, so the scenarios had shown a faster recovery than what ships. Three tests of that recovery were [replaced](replaced-tests.md).
 
+We then repeated the mistake of scenario 362. In seeds 900138 and 907978, a master key's publish counted its successor, which no replica had acknowledged, as its own save, and
+lookups of that `SAVED` record failed. A replica in a gap now withholds that reply too.
+
 ## Known limit
 
 A router's key is trusted to publish above what was saved. That fails if it has lost its version memory, and a time that most floodfills shared had given it a

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -230,10 +231,11 @@ final class StoreHandler implements RequestHandler {
                     ? store.findTiedRecord(query.routingKey(), query.stamp().version())
                     : null;
         }
-        // A publisher also counts a later version of its own delegation as a save of the earlier one.
+        // A publisher also counts a later version of its own key as a save of the earlier one.
         Delegation delegation = record.getHeader().delegation();
         boolean isAcknowledgment = conflictingRecord == null
-                || (delegation != null && query.stamp().version() >= delegation.getMinVersion());
+                || (record.getHeader().type() == RecordType.SERVICE
+                        && (delegation == null || query.stamp().version() >= delegation.getMinVersion()));
         if (waiter.fromPublisher
                 && isAcknowledgment
                 && !readinessTracker.admitAcknowledgment(query.routingKey(), record)) {

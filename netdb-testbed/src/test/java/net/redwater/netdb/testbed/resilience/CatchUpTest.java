@@ -164,6 +164,23 @@ class CatchUpTest {
         assertFound(reader, service, body);
     }
 
+    @Test
+    void overlappingPublishesDoNotSaveEachOtherOnSuccessorsWithoutASource() {
+        startNetwork(40);
+        assertSaved(publisher, service, network.createRecord());
+        getReplicas().forEach(SimulatedRouter::crash);
+        assertUnavailableFor(200_000);
+        List<OperationResult> results = new ArrayList<>();
+
+        for (int index = 0; index < 2; index++) {
+            publisher.getPublisher(service).publish(network.createRecord(), results::add);
+            network.advanceTime(4000);
+        }
+        network.advanceTime(10_000);
+
+        assertThat(results).hasSize(2).hasOnlyElementsOfType(OperationResult.Unavailable.class);
+    }
+
     /** A delegated version is higher than any that a clock gives the master key. */
     @Test
     void masterKeyIsNotSavedBelowAVersionWhoseHoldersAreAway() {
