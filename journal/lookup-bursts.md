@@ -74,5 +74,34 @@ itself stays 4 s. The initial size stays 8.
 A build from before the window fails that check: it found 176 and 286 over HTTP, and 1,605 in Java just after the start. In Java on an idle
 router it found all, twice, and delayed the other identity for up to 3.3 s.
 
-The target is **not yet shown** for this decision. Its only three bursts of 4,000 ended with 2,388\*, 512 and 101 `BUSY`, while a Maven build
-shared the 4 cores. It needs `tools/lookup-burst/run 4000 3` on cores that nothing else uses.
+That decision's first three bursts of 4,000 ended with 2,388\*, 512 and 101 `BUSY`, while a Maven build shared the 4 cores.
+
+## On idle cores
+
+We blamed the shared cores, which was wrong. `tools/lookup-burst/run 4000 2` on 8 AMD EPYC cores of its own, beside the [surges](overload-on-sockets.md#later-commits) on other
+cores, still failed. The last two rows ran alternately, three times each.
+
+| Window | Bursts all `FOUND` | Their slowest call | `BUSY` results of the others | Idle bursts in which the other identity's slowest call exceeded twice the usual |
+|---|---|---|---|---|
+| `e0e319d7` | 37 of 48 | 5.1 to 9.1 s | 80 to 1,178 | 6 of 24, up to 2.3 times |
+| The same window, in `2cc62706` | 16 of 24 | 5.8 to 8.9 s | 94 to 738 | 1 of 12, 2.03 times |
+| **With both corrections, `141bfb0f`** | 24 of 24 | 4.3 to 8.8 s | | 1 of 12, 2.2 times |
+
+A log of the windows at each round trip showed two causes.
+
+1. **Slow start grew by a third per round trip:** 9, 12, 16, 21, 28, 37, 49. A window grew only while half of it was in use, and the event loop handles a whole batch of
+   responses before the timer reissues their permits. The unit test ran that timer after each response. Usage is now the number of permits when the latest was issued.
+2. **A few refusals cost 30% of a large window, and 4 s of slow start.** Relays refused 17 of 280 attempts, for example, and no replica refused any. Two or three such round trips
+   left 130 to 200 permits, and half a permit per round trip regains nothing. A round trip's first refusal now removes 8 permits and each further one removes one, up to
+   the same 30%. Up to 26 permits, the decrease is unchanged.
+
+The logged bursts went through the Java API, on a machine that other jobs kept busy:
+
+| Variant | Bursts all `FOUND` | Time to 256 permits on the idle router |
+|---|---|---|
+| Neither | 8 of 10 | 3.5 to 4.6 s |
+| The first correction | 11 of 13 | About 2.4 s |
+| Both | 4 of 4 | About 2.4 s |
+
+The second was not measured alone. The slowest burst is no faster than before, and is only 0.5 s within the deadline. A window's attempts still leave together,
+which probably causes the refusals; pacing them over the round trip was not tried.
