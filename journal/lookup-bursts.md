@@ -100,7 +100,7 @@ The logged bursts went through the Java API, on a machine that other jobs kept b
 | Variant | Bursts all `FOUND` | Time to 256 permits on the idle router |
 |---|---|---|
 | Neither | 8 of 10 | 3.5 to 4.6 s |
-| The first correction | 11 of 13 | About 2.4 s |
+| The first correction | 13 of 17 | About 2.4 s |
 | Both | 4 of 4 | About 2.4 s |
 
 The second was not measured alone. The slowest burst is no faster than before, and is only 0.5 s within the deadline. A window's attempts still leave together,

@@ -266,7 +266,7 @@ We read one finding per run, the latest of the report's examples of its most fre
 
 - **The median** misses mostly at 20 times the load. With uniform keys `surge.toml` has 1.2 s against 1.5 s, so the excess is probably calls that
   wait to share an operation, and that would otherwise have failed.
-- **Publishes fail again,** because they are [deferred](deferred-publishes.md). The sampled violations of the last two commits' surges began 1 to 3 s after the surge, and ended `BUSY` just
+- **Publishes fail again,** because they are [deferred](deferred-publishes.md). The sampled publishes among the violations of `141bfb0f` began 1 to 3 s after the surge, and ended `BUSY` just
   after the checker's 10 s.
 - **`slow-uplink.toml`** has the same with lookups that began 1 to 4 s after the surge. One lookup, at 132.880 s, failed in two runs. A backlog that is served
   newest first would starve exactly these.
