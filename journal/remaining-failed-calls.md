@@ -81,3 +81,17 @@ By the code, a floodfill whose first pings fall into a partition excludes those 
 Ignoring a round in which no relay answers would let a flood of false records direct repeated pings at a third party (R13), so we kept the rule.
 
 241260, 258187 and 270774 no longer failed on `e0e319d7`, and are not traced. On `04c7e751`, 1,600 seeds from 890,000 have no violation.
+
+## Runs of 10,000 unseen seeds
+
+| First seed | Commit | Seeds that fail | Of those, with a reported wrong answer |
+|---|---|---|---|
+| 260,000 | `3fa850d2` | 4 | 1, an error of the checker |
+| 270,000 | `ccef4aef` | 7 | 0 |
+| 280,000 | `270a3547` | 5 | [1 real one](false-clock-jumps.md), and 1 error of the checker |
+| 290,000 | `56f709fd` | 6: 290531, 292236, 296716, 297219, 297471, 299302 | 0 |
+| 1,000,000 | `75f95b93` | 2: 1005982, 1007974 | 0 |
+
+The last two commits differ in one rule, so these counts do not show that the corrections above have lowered the rate. In 292236 a version inherited a date that a second
+step made future-dated; the others are not traced. On `56f709fd`, 4,400 seeds from 900,000 on, with shared clock steps, rollbacks, retired keys or combined faults, had no wrong answer.
+Six failed: 900138 and 907978, which are [fixed](readiness-by-version.md), and 909546, 914096, 919628 and 919691.
