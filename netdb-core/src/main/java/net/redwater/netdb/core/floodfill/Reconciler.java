@@ -150,10 +150,6 @@ final class Reconciler {
         }
 
         void requestFirstPage() {
-            if (!pacer.tryStartFetch()) {
-                pacer.scheduleRetry(this::requestFirstPage);
-                return;
-            }
             boolean isResumed = progress.range.covers(range)
                     && progress.clockRevision == clockRevision
                     && (progress.hasObsoleteVersions || !coverageRequested);
@@ -269,15 +265,7 @@ final class Reconciler {
         }
 
         private void fetchListedVersions() {
-            int index = 0;
-            while (index < Math.min(FetchQuery.MAX_KEY_COUNT, listedVersions.size())) {
-                StampedKey version = listedVersions.get(index);
-                if (!store.mayBeSupersededBy(version) || skipIfNoRoom(version.routingKey())) {
-                    listedVersions.remove(index);
-                } else {
-                    index++;
-                }
-            }
+            listedVersions.removeIf(version -> !store.mayBeSupersededBy(version) || skipIfNoRoom(version.routingKey()));
             if (listedVersions.isEmpty()) {
                 continuation.run();
                 return;
