@@ -84,7 +84,7 @@ cores, still failed. The last two rows ran alternately, three times each.
 | Window | Bursts all `FOUND` | Their slowest call | `BUSY` results of the others | Idle bursts in which the other identity's slowest call exceeded twice the usual |
 |---|---|---|---|---|
 | `e0e319d7` | 37 of 48 | 5.1 to 9.1 s | 80 to 1,178 | 6 of 24, up to 2.3 times |
-| The same window, in `73cfcd06` | 16 of 24 | 5.8 to 8.9 s | 94 to 738 | 1 of 12, 2.03 times |
+| The same window, in `2cc62706` | 16 of 24 | 5.8 to 8.9 s | 94 to 738 | 1 of 12, 2.03 times |
 | **With both corrections, `141bfb0f`** | 24 of 24 | 4.3 to 8.8 s | | 1 of 12, 2.2 times |
 
 A log of the windows at each round trip showed two causes.

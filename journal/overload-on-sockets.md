@@ -155,9 +155,9 @@ in `i2pd-parity.toml`, was not measured.
 ## Later commits
 
 Two more series used the method above, with the [burst](lookup-bursts.md) on 8 further cores. The first alternated `153d6e8` and `e0e319d7`. The second, on another
-virtual machine, alternated `73cfcd06` and `141bfb0f`. Compare only within a series.
+virtual machine, alternated `2cc62706` and `141bfb0f`. Compare only within a series.
 
-- `141bfb0f` has the [corrected window](lookup-bursts.md#on-idle-cores). `73cfcd06` lacks it, and has an [experiment with repairs](#repairs-after-the-partition) instead.
+- `141bfb0f` has the [corrected window](lookup-bursts.md#on-idle-cores). `2cc62706` lacks it, and has an [experiment with repairs](#repairs-after-the-partition) instead.
 - Goodput is the report's, by completion time. For `153d6e8`, which has no backlog, it is by start time.
 - In the first round of `e0e319d7` the virtual cores waited 395 s for their host, against 1 to 24 s in all others. That round includes its `store-surge.toml`.
 
@@ -171,9 +171,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | `surge` | `e0e319d7` | 1,217 / 1,257 / 1,722 / 2,505 | 100% | 1.58 | 637 | 10 | 0; 0; 1 |
 | `surge` | `e0e319d7` | 1,169 / 1,803 / 1,908 / 2,966 | 100% | 1.49 | 454 | 11 | 0 |
 | `surge` | `e0e319d7` | 1,152 / 1,041 / 1,797 / 2,683 | 90% | 1.50 | 471 | 10 | 0 |
-| `surge` | `73cfcd06` | 1,132 / 1,714 / 2,405 / 3,267 | 100% | 1.44 | 346 | 12 | 0 |
-| `surge` | `73cfcd06` | 1,189 / 1,787 / 2,511 / 3,567 | 100% | 1.38 | 179 | 12 | 0 |
-| `surge` | `73cfcd06` | 1,172 / 1,529 / 2,496 / 3,345 | 100% | 1.56 | 388 | 12 | 0 |
+| `surge` | `2cc62706` | 1,132 / 1,714 / 2,405 / 3,267 | 100% | 1.44 | 346 | 12 | 0 |
+| `surge` | `2cc62706` | 1,189 / 1,787 / 2,511 / 3,567 | 100% | 1.38 | 179 | 12 | 0 |
+| `surge` | `2cc62706` | 1,172 / 1,529 / 2,496 / 3,345 | 100% | 1.56 | 388 | 12 | 0 |
 | `surge` | `141bfb0f` | 1,187 / 1,728 / 2,079 / 3,081 | 100% | 1.55 | 607 | 11 | 0 |
 | `surge` | `141bfb0f` | 1,189 / 1,788 / 2,174 / 3,635 | 100% | 1.52 | 245 | 12 | 0 |
 | `surge` | `141bfb0f` | 1,185 / 1,578 / 2,394 / 3,460 | 100% | 1.53 | 634 | 12 | 0 |
@@ -183,9 +183,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | Uniform keys | `e0e319d7` | 1,158 / 852 / 1,459 / 1,777 | 74% | 1.44 | 572 | 16 | 0 |
 | Uniform keys | `e0e319d7` | 1,161 / 1,701 / 1,537 / 2,024 | 90% | 1.15 | 724 | 16 | 0 |
 | Uniform keys | `e0e319d7` | 1,082 / 1,222 / 1,947 / 2,066 | 100% | 1.13 | 387 | 16 | 0 |
-| Uniform keys | `73cfcd06` | 1,151 / 1,807 / 1,757 / 2,415 | 97% | 1.25 | 473 | 16 | 0 |
-| Uniform keys | `73cfcd06` | 1,180 / 1,541 / 2,621 / 2,944 | 100% | 1.19 | 184 | 16 | 0 |
-| Uniform keys | `73cfcd06` | 1,164 / 1,787 / 2,066 / 2,666 | 100% | 1.23 | 289 | 16 | 0 |
+| Uniform keys | `2cc62706` | 1,151 / 1,807 / 1,757 / 2,415 | 97% | 1.25 | 473 | 16 | 0 |
+| Uniform keys | `2cc62706` | 1,180 / 1,541 / 2,621 / 2,944 | 100% | 1.19 | 184 | 16 | 0 |
+| Uniform keys | `2cc62706` | 1,164 / 1,787 / 2,066 / 2,666 | 100% | 1.23 | 289 | 16 | 0 |
 | Uniform keys | `141bfb0f` | 1,187 / 1,640 / 1,607 / 2,082 | 98% | 1.23 | 704 | 16 | 0; 0; 1 |
 | Uniform keys | `141bfb0f` | 1,182 / 1,793 / 2,076 / 3,141 | 100% | 1.17 | 183 | 16 | 0 |
 | Uniform keys | `141bfb0f` | 1,189 / 1,544 / 2,387 / 2,780 | 100% | 1.18 | 373 | 16 | 0 |
@@ -195,9 +195,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | `surge-publishes` | `e0e319d7` | 1,103 / 1,034 / 1,496 / 1,918 | 94% | 1.97 | 4,216 | 9 | 0 |
 | `surge-publishes` | `e0e319d7` | 1,123 / 1,610 / 1,934 / 2,295 | 100% | 1.65 | 3,320 | 10 | 0 |
 | `surge-publishes` | `e0e319d7` | 1,151 / 1,355 / 1,637 / 2,177 | 100% | 1.66 | 3,697 | 10 | 1; 0; 0 |
-| `surge-publishes` | `73cfcd06` | 1,183 / 1,666 / 2,034 / 2,556 | 100% | 1.59 | 2,921 | 11 | 0 |
-| `surge-publishes` | `73cfcd06` | 1,167 / 1,754 / 2,191 / 2,831 | 100% | 1.46 | 1,946 | 11 | 0 |
-| `surge-publishes` | `73cfcd06` | 1,118 / 1,471 / 1,867 / 2,544 | 100% | 1.55 | 2,951 | 11 | 0 |
+| `surge-publishes` | `2cc62706` | 1,183 / 1,666 / 2,034 / 2,556 | 100% | 1.59 | 2,921 | 11 | 0 |
+| `surge-publishes` | `2cc62706` | 1,167 / 1,754 / 2,191 / 2,831 | 100% | 1.46 | 1,946 | 11 | 0 |
+| `surge-publishes` | `2cc62706` | 1,118 / 1,471 / 1,867 / 2,544 | 100% | 1.55 | 2,951 | 11 | 0 |
 | `surge-publishes` | `141bfb0f` | 1,184 / 1,524 / 1,822 / 2,333 | 100% | 1.74 | 3,303 | 10 | 0 |
 | `surge-publishes` | `141bfb0f` | 1,188 / 1,713 / 2,285 / 2,814 | 100% | 1.53 | 2,062 | 11 | 0 |
 | `surge-publishes` | `141bfb0f` | 1,186 / 1,448 / 1,921 / 2,739 | 100% | 1.48 | 2,791 | 11 | 0 |
@@ -207,9 +207,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | `surge-small` | `e0e319d7` | 1,188 / 1,759 / 2,413 / 4,198 | 100% | 1.65 | 191 | 9 | 0 |
 | `surge-small` | `e0e319d7` | 1,188 / 1,768 / 2,585 / 4,682 | 100% | 1.61 | 128 | 9 | 0 |
 | `surge-small` | `e0e319d7` | 1,193 / 1,759 / 2,678 / 4,366 | 100% | 1.66 | 87 | 9 | 0 |
-| `surge-small` | `73cfcd06` | 1,190 / 1,767 / 2,639 / 4,910 | 100% | 1.55 | 128 | 9 | 0 |
-| `surge-small` | `73cfcd06` | 1,190 / 1,766 / 2,829 / 4,948 | 100% | 1.42 | 62 | 10 | 0 |
-| `surge-small` | `73cfcd06` | 1,190 / 1,762 / 2,432 / 4,724 | 100% | 1.52 | 115 | 9 | 0 |
+| `surge-small` | `2cc62706` | 1,190 / 1,767 / 2,639 / 4,910 | 100% | 1.55 | 128 | 9 | 0 |
+| `surge-small` | `2cc62706` | 1,190 / 1,766 / 2,829 / 4,948 | 100% | 1.42 | 62 | 10 | 0 |
+| `surge-small` | `2cc62706` | 1,190 / 1,762 / 2,432 / 4,724 | 100% | 1.52 | 115 | 9 | 0 |
 | `surge-small` | `141bfb0f` | 1,193 / 1,768 / 2,738 / 4,777 | 100% | 1.72 | 182 | 9 | 0 |
 | `surge-small` | `141bfb0f` | 1,189 / 1,768 / 2,964 / 5,303 | 100% | 1.42 | 51 | 11 | 0 |
 | `surge-small` | `141bfb0f` | 1,189 / 1,769 / 2,822 / 4,879 | 100% | 1.51 | 165 | 10 | 0 |
@@ -219,9 +219,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | `surge-skewed` | `e0e319d7` | 877 / 1,562 / 2,870 / 4,357 | 100% | 2.92 | 4,811 | 10 | 2; 0; 239 |
 | `surge-skewed` | `e0e319d7` | 1,969 / 2,917 / 3,395 / 4,802 | 100% | 1.73 | 2,778 | 10 | 0; 0; 5 |
 | `surge-skewed` | `e0e319d7` | 1,952 / 2,870 / 3,398 / 4,804 | 100% | 1.68 | 3,115 | 10 | 0; 0; 3 |
-| `surge-skewed` | `73cfcd06` | 1,965 / 2,975 / 3,785 / 5,277 | 100% | 1.64 | 2,081 | 11 | 0 |
-| `surge-skewed` | `73cfcd06` | 1,970 / 2,974 / 4,471 / 6,274 | 100% | 1.54 | 1,145 | 12 | 0 |
-| `surge-skewed` | `73cfcd06` | 1,727 / 3,147 / 3,966 / 5,814 | 100% | 1.62 | 1,363 | 12 | 0 |
+| `surge-skewed` | `2cc62706` | 1,965 / 2,975 / 3,785 / 5,277 | 100% | 1.64 | 2,081 | 11 | 0 |
+| `surge-skewed` | `2cc62706` | 1,970 / 2,974 / 4,471 / 6,274 | 100% | 1.54 | 1,145 | 12 | 0 |
+| `surge-skewed` | `2cc62706` | 1,727 / 3,147 / 3,966 / 5,814 | 100% | 1.62 | 1,363 | 12 | 0 |
 | `surge-skewed` | `141bfb0f` | 1,958 / 2,985 / 2,946 / 5,283 | 99% | 1.97 | 2,617 | 11 | 0 |
 | `surge-skewed` | `141bfb0f` | 1,976 / 2,970 / 4,460 / 6,234 | 100% | 1.56 | 1,226 | 12 | 0 |
 | `surge-skewed` | `141bfb0f` | 1,970 / 2,960 / 4,112 / 6,030 | 100% | 1.58 | 1,264 | 12 | 0 |
@@ -231,9 +231,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | `surge-steal` | `e0e319d7` | 932 / 947 / 1,362 / 1,767 | 100% | 2.20 | 591 | 9 | 0; 0; 2 |
 | `surge-steal` | `e0e319d7` | 1,235 / 1,278 / 1,424 / 2,220 | 100% | 1.93 | 448 | 10 | 0 |
 | `surge-steal` | `e0e319d7` | 1,081 / 1,174 / 1,538 / 2,125 | 100% | 1.97 | 519 | 9 | 0; 0; 3 |
-| `surge-steal` | `73cfcd06` | 1,196 / 1,615 / 1,954 / 2,436 | 100% | 1.89 | 352 | 10 | 0 |
-| `surge-steal` | `73cfcd06` | 1,255 / 1,778 / 2,001 / 2,634 | 100% | 1.66 | 273 | 10 | 0 |
-| `surge-steal` | `73cfcd06` | 1,179 / 1,257 / 1,666 / 2,486 | 100% | 1.66 | 323 | 10 | 0 |
+| `surge-steal` | `2cc62706` | 1,196 / 1,615 / 1,954 / 2,436 | 100% | 1.89 | 352 | 10 | 0 |
+| `surge-steal` | `2cc62706` | 1,255 / 1,778 / 2,001 / 2,634 | 100% | 1.66 | 273 | 10 | 0 |
+| `surge-steal` | `2cc62706` | 1,179 / 1,257 / 1,666 / 2,486 | 100% | 1.66 | 323 | 10 | 0 |
 | `surge-steal` | `141bfb0f` | 1,133 / 1,365 / 1,701 / 2,205 | 100% | 1.94 | 752 | 10 | 0; 0; 2 |
 | `surge-steal` | `141bfb0f` | 1,154 / 1,402 / 2,225 / 2,875 | 100% | 1.62 | 392 | 11 | 1; 1; 1 |
 | `surge-steal` | `141bfb0f` | 1,123 / 1,520 / 1,841 / 2,616 | 100% | 1.82 | 415 | 11 | 0; 0; 1 |
@@ -243,9 +243,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | `slow-uplink` | `e0e319d7` | 907 / 879 / 1,086 / 1,489 | 97% | 2.74 | 3,594 | 11 | 0; 1; 1 |
 | `slow-uplink` | `e0e319d7` | 880 / 1,008 / 1,132 / 1,440 | 100% | 2.85 | 2,989 | 13 | 0; 3; 0 |
 | `slow-uplink` | `e0e319d7` | 917 / 1,039 / 1,221 / 1,455 | 100% | 2.79 | 2,926 | 12 | 2; 1; 0 |
-| `slow-uplink` | `73cfcd06` | 955 / 1,043 / 1,178 / 1,446 | 100% | 2.93 | 1,787 | 14 | 4; 1; 0 |
-| `slow-uplink` | `73cfcd06` | 947 / 1,049 / 1,117 / 1,266 | 100% | 3.19 | 1,092 | 16 | 3; 1; 1 |
-| `slow-uplink` | `73cfcd06` | 926 / 1,021 / 1,095 / 1,265 | 100% | 3.24 | 1,575 | 16 | 5; 2; 0 |
+| `slow-uplink` | `2cc62706` | 955 / 1,043 / 1,178 / 1,446 | 100% | 2.93 | 1,787 | 14 | 4; 1; 0 |
+| `slow-uplink` | `2cc62706` | 947 / 1,049 / 1,117 / 1,266 | 100% | 3.19 | 1,092 | 16 | 3; 1; 1 |
+| `slow-uplink` | `2cc62706` | 926 / 1,021 / 1,095 / 1,265 | 100% | 3.24 | 1,575 | 16 | 5; 2; 0 |
 | `slow-uplink` | `141bfb0f` | 858 / 1,005 / 1,112 / 1,353 | 100% | 3.06 | 2,097 | 14 | 3; 1; 1 |
 | `slow-uplink` | `141bfb0f` | 968 / 921 / 1,102 / 1,233 | 95% | 3.26 | 1,240 | 17 | 7; 6; 1 |
 | `slow-uplink` | `141bfb0f` | 904 / 1,032 / 1,156 / 1,237 | 100% | 3.24 | 1,477 | 16 | 4; 1; 0 |
@@ -255,9 +255,9 @@ No service lapsed, and in the surges no lookup failed that began 10 s or more af
 | Processes | `e0e319d7` | 784 / 1,182 / 1,664 / 2,755 | 100% | 3.16 | 31 | 8 | 911; 1,331; 22 |
 | Processes | `e0e319d7` | 791 / 1,199 / 1,879 / 3,460 | 100% | 2.42 | 13 | 11 | 166; 205; 13 |
 | Processes | `e0e319d7` | 797 / 1,186 / 1,864 / 3,347 | 100% | 2.06 | 2 | 10 | 125; 194; 7 |
-| Processes | `73cfcd06` | 795 / 1,181 / 1,837 / 3,148 | 100% | 2.56 | 30 | 10 | 525; 813; 10 |
-| Processes | `73cfcd06` | 791 / 1,197 / 1,968 / 3,564 | 100% | 2.16 | 11 | 12 | 20; 139; 11 |
-| Processes | `73cfcd06` | 794 / 1,194 / 1,916 / 3,401 | 100% | 2.08 | 11 | 11 | 75; 464; 5 |
+| Processes | `2cc62706` | 795 / 1,181 / 1,837 / 3,148 | 100% | 2.56 | 30 | 10 | 525; 813; 10 |
+| Processes | `2cc62706` | 791 / 1,197 / 1,968 / 3,564 | 100% | 2.16 | 11 | 12 | 20; 139; 11 |
+| Processes | `2cc62706` | 794 / 1,194 / 1,916 / 3,401 | 100% | 2.08 | 11 | 11 | 75; 464; 5 |
 | Processes | `141bfb0f` | 791 / 1,194 / 1,876 / 3,068 | 100% | 2.90 | 31 | 10 | 336; 1,105; 16 |
 | Processes | `141bfb0f` | 795 / 1,196 / 1,954 / 3,616 | 100% | 2.38 | 10 | 13 | 14; 86; 7 |
 | Processes | `141bfb0f` | 796 / 1,192 / 1,952 / 3,564 | 100% | 2.16 | 12 | 12 | 60; 150; 11 |
@@ -285,14 +285,16 @@ We read one finding per run, the latest of the report's examples of its most fre
 | `141bfb0f` | 208 | 0.82 | 0 | 501 | 1; 0; 0 |
 | `141bfb0f` | 210 | 0.80 | 0 | 489 | 0 |
 | `141bfb0f` | 195 | 1.93 | 6 | 642 | 100; 31; 1 |
-| `73cfcd06` | 210 | 0.57 | 0 | 454 | 0 |
-| `73cfcd06` | 210 | 0.56 | 0 | 447 | 0 |
-| `73cfcd06` | 209 | 0.66 | 0 | 460 | 0; 0; 3, in the first seconds of the setup |
+| `2cc62706` | 210 | 0.57 | 0 | 454 | 0 |
+| `2cc62706` | 210 | 0.56 | 0 | 447 | 0 |
+| `2cc62706` | 209 | 0.66 | 0 | 460 | 0; 0; 3, in the first seconds of the setup |
 
 A flight recording of `store-surge.toml`, on a shared machine, points to repairs rather than to retried publishes. Both cores are saturated for 15 s after the healing.
 In the first 5 s, 44% of the Java samples are in the digests and range checks of reconciliation. Only fetches are [paced](repair-pacing.md), so a floodfill starts its sessions
 at once, and each scans the store on both sides. Before each fetch a session also filters its whole page again. C2 takes up to 35% of both cores meanwhile;
 `scenario run` does not have a router's compiler options.
 
-`73cfcd06` sends a session's first page through the same pacer, and filters only the versions of the next fetch. The two were not measured separately. It has no
+`2cc62706` sends a session's first page through the same pacer, and filters only the versions of the next fetch. The two were not measured separately. It has no
 violation after the healing, and none in seeds 1 to 288. It has no test of its own yet, and is not part of `141bfb0f`.
+
+Main has that change as `73cfcd06`, on top of the corrected window, and reverts it in the next commit. That combination was not measured.
