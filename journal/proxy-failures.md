@@ -100,3 +100,11 @@ Aged Sybils take a key of 1,000 lookups a second, on 100 hosts at 230 µs a data
 We first blamed the second request and the wider range, and limiting the former gained nothing. The cause was a slip in the rule
 for second rounds, which counted Sybils' refusals as replies. At 290 µs the three rows fail 0, 3 and 1 of 161,000 lookups,
 without a violation.
+
+## Refusing Sybils
+
+One lookup of the Sybil matrix failed with 60 aged Sybils that reply `BUSY`. Their refusals ended its first request after two seniors had answered, so it took the key for saturated.
+They ended the proxies' rounds in the same way, and each proxy delivered two attestations where a read needs five.
+
+We had twice corrected the client for this symptom, first its guess and then its [fallback](replaced-tests.md#the-fallback-from-proxies), and neither reached the cause. A proxy now
+uses its second round for the other seniors if only juniors have refused. Its cost in a crowd was not measured; there seniors usually refuse too.

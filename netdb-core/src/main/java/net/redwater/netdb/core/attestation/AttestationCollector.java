@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.attestation;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,18 @@ final class AttestationCollector {
             List<Contact> missing = rankedMembers.stream()
                     .filter(member -> !attestations.containsKey(member))
                     .toList();
-            if (!Quorum.areMet(quorums, findResponders(response)::contains)
+            Quorum seniorQuorum = QuorumPolicy.getGroupReadQuorum(groups.senior());
+            if (isRefusedByJuniorsOnly(response) && !seniorQuorum.isMet(attestations::containsKey)) {
+                List<Contact> seniors =
+                        missing.stream().filter(groups.senior()::contains).toList();
+                sendRound(
+                        List.of(),
+                        seniors,
+                        seniors,
+                        CompletionRules.create(seniors, List.of(seniorQuorum), attestations::containsKey),
+                        1,
+                        lastResponse -> deliverAttestations());
+            } else if (!Quorum.areMet(quorums, findResponders(response)::contains)
                     || response.replies().size() == rankedMembers.size()
                     || Quorum.areMet(quorums, getFirmSigners()::contains)) {
                 deliverAttestations();
@@ -62,6 +74,17 @@ final class AttestationCollector {
                 sendRound(quorums, missing, missing, List.of(), missing.size(), lastResponse -> deliverAttestations());
             }
         });
+    }
+
+    /** Such refusals may be those of Sybils. They end a round before most seniors are asked, who can attest alone. */
+    private boolean isRefusedByJuniorsOnly(Response response) {
+        Set<Contact> refusingReplicas = new HashSet<>();
+        response.refusals().forEach(refusal -> refusingReplicas.add(refusal.floodfill()));
+        response.replies().forEach(reply -> refusingReplicas.add(reply.floodfill()));
+        findResponders(response).forEach(refusingReplicas::remove);
+        return !QuorumPolicy.getGroupReadQuorum(groups.closest()).isMet(member -> !refusingReplicas.contains(member))
+                && groups.senior().stream().noneMatch(refusingReplicas::contains)
+                && groups.senior().stream().anyMatch(attestations::containsKey);
     }
 
     /** Surplus attestations would cost each client bytes and a verification, so those of older versions are dropped. */
