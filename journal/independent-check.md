@@ -241,6 +241,44 @@ and none failed afterwards. Those replicas had no source, so no lookup succeeded
 The guarantees count such a replica as faulty, whereas `check_publish_is_saved` counts it as available once its API replies. So the check demands more than is promised, and
 passed earlier by saves that no lookup could return. It is unchanged, and `retired-key` will fail until it is replaced. The cost is real: those services cannot renew during the outage.
 
+## All 18 schedules on `75f95b93`
+
+**All 18 passed.** Each ran once, with seed 1, on 32 cores. The first 8 rows are the CI suite, 4 at a time, in 7 minutes. A model that wrote none of the code then ran
+the other 10 with `--jobs 5`, in 8 minutes. The load average reached 119 while those devnets started, and at least two short jobs of 3 to 4 cores ran beside them.
+
+| Schedule | Saves | Publishes `BUSY` or `UNAVAILABLE`, all excused | Service lookups | Checked for promise 1 | Lookups `BUSY` or `UNAVAILABLE`, all outside its precondition | Violations |
+|---|---|---|---|---|---|---|
+| `clocks-paused` | 808 | 123 | 7,054 | 5,834 | 28 | 0 |
+| `clocks-cut-off` | 827 | 125 | 7,163 | 5,880 | 28 | 0 |
+| `clocks-disputed` | 865 | 106 | 7,299 | 6,430 | 26 | 0 |
+| `clocks-with-reader` | 856 | 103 | 12,315 | 8,734 | 42 | 0 |
+| `rollbacks` | 970 | 106 | 19,040 | 12,928 | 87 | 0 |
+| `retired-key` | 589 | 336 | 10,240 | 6,684 | 248 | 0 |
+| `stolen-keys` | 2,111 | 0 | 36,318 | 28,285 | 0 | 0 |
+| `private-services` | 1,682 | 0 | 10,470 | 9,586 | 0 | 0 |
+| `removed-replicas` | 1,841 | 202 | 59,706 | 54,778 | 726 | 0 |
+| `lost-disks` | 1,102 | 89 | 33,741 | 25,570 | 155 | 0 |
+| `hidden-saves` | 1,155 | 68 | 36,633 | 30,412 | 118 | 0 |
+| `clock-steps` | 1,706 | 0 | 43,360 | 34,189 | 1,295 | 0 |
+| `kills` | 1,370 | 8 | 31,373 | 28,273 | 16 | 0 |
+| `restores` | 1,217 | 8 | 30,674 | 25,441 | 16 | 0 |
+| `partitions` | 1,339 | 50 | 32,025 | 22,256 | 104 | 0 |
+| `removal` | 2,192 | 0 | 60,250 | 51,164 | 0 | 0 |
+| `overload` | 1,151 | 3 | 76,544 | 53,786 | 6 | 0 |
+| `forgeries` | 1,523 | 0 | 37,248 | 35,144 | 0 | 0 |
+| Total | 23,304 | 1,327 | 551,453 | 445,374 | 2,895 | 0 |
+
+None of the 606,670 calls missed the 10 s; the slowest took 9.59 s, in `overload`. 4,614 got no reply from the API, all during a fault of their own router.
+The failed lookups of `clock-steps` are all of the reader whose clock was wrong, for records that had expired by only one of its system clock and the network's time.
+
+What this run does not show:
+
+- `retired-key` passes because its check [now counts replicas without a source as faulty](replaced-tests.md) (`cd5aac9f`). Services still cannot renew during that outage.
+- The late calls of `3fa850d2` did not recur, which fits starved processes. The code and the seed differ too, so it does not prove that cause.
+  A run of the CI suite in between, with 8 devnets beside heavy simulations, failed 6 schedules with late or failed calls.
+- `overload` had only 6 `BUSY` lookups of services, so it says little about refusals.
+- `bdf637e7` changed `AttestationCollector` after this build, and no schedule here ran on it.
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |
