@@ -71,3 +71,15 @@ would fix seed 222, where 13 publishes fall below the goodput floor. It did not.
 | 4 `SMALL_STORES` seeds | The price overtook each solution, or a solution waited for an unpaid attempt and its backoff. | The margin doubles, and a solution is sent at once. |
 | One lookup of the Sybil matrix | Sybils' refusals ended a request before most seniors were asked, which looked like a saturated key. | Refusals of juniors alone are no such sign. Proxy queries fell from 0.059 per lookup to 0. [Since replaced](replaced-tests.md#the-fallback-from-proxies). |
 | Seeds 1039, 202635, 203243, 205263 | A restarted router took the correction of its own clock for a step of the network. | It inherits only a step from before its start. Twelve other seeds of that pattern still fail. |
+
+## The whole scenario with the threshold of 0.1
+
+`hot-key.toml` on 32 otherwise idle cores, two commits alternately. Both recover. The second adds the [corrections for saturated replicas](crash-at-full-load.md), which show no gain here.
+
+| Commit | Successes/s in the surge | Failed lookups after it | The last began within | Failed publishes | Violations |
+|---|---|---|---|---|---|
+| `270a3547` | 9,309; 9,102; 9,636 | 13; 174; 10 | 13; 17; 8 s | 15,808; 29,083; 16,330 | 1; 5; 0 |
+| `75f95b93` | 9,515; 9,524; 9,398 | 13; 26; 9 | 6; 8; 11 s | 20,991; 22,969; 18,508 | 1; 2; 1 |
+
+A success in the surge costs 28 datagrams. Three of the second commit's four violations are publishes that only the seniors confirmed, and one is an answer after 10.1 s. Its p99 during the
+crowd was 1.52, 1.94 and 1.96 s, against 1.49 to 1.56 s; that is not traced. One earlier run of `3fa850d2` on a slower machine had 60 violations, and 1,130 failed lookups after the surge.
