@@ -91,7 +91,8 @@ Ignoring a round in which no relay answers would let a flood of false records di
 | 280,000 | `270a3547` | 5 | [1 real one](false-clock-jumps.md), and 1 error of the checker |
 | 290,000 | `56f709fd` | 6: 290531, 292236, 296716, 297219, 297471, 299302 | 0 |
 | 1,000,000 | `75f95b93` | 2: 1005982, 1007974 | 0 |
+| 1,100,000 | `bdf637e7` | 3: 1103050 (promise 3), 1107148, 1108406 | 0 |
 
-The last two commits differ in one rule, so these counts do not show that the corrections above have lowered the rate. In 292236 a version inherited a date that a second
+The last three commits differ in two rules, so these counts do not show that the corrections above have lowered the rate. In 292236 a version inherited a date that a second
 step made future-dated; the others are not traced. On `56f709fd`, 4,400 seeds from 900,000 on, with shared clock steps, rollbacks, retired keys or combined faults, had no wrong answer.
 Six failed: 900138 and 907978, which are [fixed](readiness-by-version.md), and 909546, 914096, 919628 and 919691.
