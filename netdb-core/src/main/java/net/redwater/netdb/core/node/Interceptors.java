@@ -16,7 +16,7 @@ public interface Interceptors {
         return handler;
     }
 
-    /** Receives each record that the router publishes for itself, and returns the consumer of that publish's result. */
+    /** Receives each record that the router publishes for itself, and returns the observer of that publish. */
     default PublishObserver observeOwnPublish(SignedRecord record) {
         return result -> {};
     }

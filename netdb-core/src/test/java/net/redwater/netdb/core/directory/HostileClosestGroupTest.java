@@ -157,19 +157,16 @@ class HostileClosestGroupTest {
     void sybilsAloneCannotDenyARecordWithAVersionWhoseEntryPointsHaveExpired() {
         ServiceRecord oldBody = new ServiceRecord(
                 List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 1, fixture.getWallMillis() + 5000)), Map.of());
-        OperationResult oldResult = fixture.awaitResult(
-                callback -> fixture.clientRouter.createPublisher().publish(oldBody, callback));
-        fixture.advanceTime(6000);
-        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Saved.class);
-        sybils.forEach(sybil -> sybil.serveRecord(oldResult.getServedRecord()));
-        crashSeniors(8);
-
-        assertThat(fixture.lookup()).isInstanceOf(OperationResult.Unavailable.class);
+        assertUnavailableWhenOnlySybilsServe(oldBody);
     }
 
     @Test
     void sybilsAloneCannotRejectAReaderWithAnOldRestrictedVersion() {
         ServiceRecord oldBody = new ServiceRecord(List.of(), Map.of(), List.of());
+        assertUnavailableWhenOnlySybilsServe(oldBody);
+    }
+
+    private void assertUnavailableWhenOnlySybilsServe(ServiceRecord oldBody) {
         OperationResult oldResult = fixture.awaitResult(
                 callback -> fixture.clientRouter.createPublisher().publish(oldBody, callback));
         fixture.advanceTime(6000);

@@ -153,10 +153,7 @@ class CatchUpTest {
 
     @Test
     void successorsWithoutASourceServeAServiceAfterItsRetention() {
-        startNetwork(40);
-        assertSaved(publisher, service, network.createRecord());
-        getReplicas().forEach(SimulatedRouter::crash);
-        assertUnavailableFor(200_000);
+        startNetworkWithLostHolders();
         ServiceRecord body = network.createRecord();
         assertThat(publisher.publish(service, body)).isInstanceOf(OperationResult.Unavailable.class);
         network.advanceTime(13 * 60_000);
@@ -166,10 +163,7 @@ class CatchUpTest {
 
     @Test
     void overlappingPublishesDoNotSaveEachOtherOnSuccessorsWithoutASource() {
-        startNetwork(40);
-        assertSaved(publisher, service, network.createRecord());
-        getReplicas().forEach(SimulatedRouter::crash);
-        assertUnavailableFor(200_000);
+        startNetworkWithLostHolders();
         List<OperationResult> results = new ArrayList<>();
 
         for (int index = 0; index < 2; index++) {
@@ -331,6 +325,14 @@ class CatchUpTest {
     }
 
     /** Chooses a key with at most 13 replicas, so that 40 floodfills may remove them all (R15). */
+    /** Saves a record, and crashes all its replicas for long enough that successors replace them. */
+    private void startNetworkWithLostHolders() {
+        startNetwork(40);
+        assertSaved(publisher, service, network.createRecord());
+        getReplicas().forEach(SimulatedRouter::crash);
+        assertUnavailableFor(200_000);
+    }
+
     private void startNetwork(int floodfillCount) {
         network = SimulatedNetwork.builder().floodfillCount(floodfillCount).start();
         floodfills = network.getRouters().subList(0, floodfillCount);
