@@ -26,7 +26,7 @@ The lasting failure did not reproduce, so nothing changed at first. The variant 
 | B | A retry asks the replicas that were late, and its last relay repeated those queries too. | The retry of a read is not repeated. |
 | C | The remaining violations were all lookups of hot keys. A request to proxies has a timeout of 3 s, and a router without slack sends no hedge, so two dead tunnels took 7.5 s. | A response through a withdrawn tunnel is overdue at its usual time. |
 
-A tenth of the routers crash 5 s into 35 s of measurement. The small network is a quarter of the scenario at 310 µs a datagram. Seed 52190, one run each, so small differences are noise.
+A tenth of the routers crash 5 s into 35 s of measurement. The small network is a quarter of the scenario at 310 µs a datagram. Seed 52190, one run each, so small differences are noise. The corrections were chosen on this seed, and no other was run with a crash.
 
 | Variant | 250 hosts: failed lookups; violations; p99 | 1,000 hosts: the same | The last failure began after |
 |---|---|---|---|
