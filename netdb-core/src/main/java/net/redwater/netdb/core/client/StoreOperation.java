@@ -237,18 +237,20 @@ final class StoreOperation implements AttemptScheduler.Operation {
             case CONFIRMED_SAVE -> new OperationResult.Saved(record, true);
             case CLOSEST_SAVE -> new OperationResult.Saved(record, false);
             case SAVE -> busyResult.orElse(new OperationResult.Saved(record, false));
-            // After a refusal, overload explains the missing confirmations better than Sybils do, and the publisher
-            // must retry.
-            case SENIORS_ONLY ->
-                busyResult.orElseGet(() -> scheduler.wasRefused()
-                        ? scheduler.describeTimeout()
-                        : OperationResult.Unavailable.ofHeldBySeniors(record));
+            case SENIORS_ONLY -> busyResult.orElseGet(this::describeSeniorsOnly);
             case NONE ->
                 replies.findRejectedResult(getGroups().senior())
                         .map(OperationResult.class::cast)
                         .or(this::findBusyResult)
                         .orElseGet(scheduler::describeTimeout);
         };
+    }
+
+    /** Overload, also one that only delayed the attempts, explains the missing confirmations better than Sybils do, and needs a retry. */
+    private OperationResult describeSeniorsOnly() {
+        return scheduler.describeTimeout() instanceof OperationResult.Busy busy
+                ? busy
+                : OperationResult.Unavailable.ofHeldBySeniors(record);
     }
 
     private Optional<OperationResult> findBusyResult() {

@@ -20,6 +20,7 @@ import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.membership.TableState;
+import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -156,6 +157,7 @@ final class DirectoryFixture {
         int firstTunnelName = 1;
 
         boolean hasSlack = true;
+        double pressure;
         TableState tableState = TableState.WRITABLE;
         boolean knowsRetiredTables = true;
         private boolean isolated;
@@ -167,12 +169,17 @@ final class DirectoryFixture {
             host.setReceiver(
                     (source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
             channel = exchange.getDirectChannel();
-            factory = new ClientFactory(
-                    host.getEnvironment(),
-                    definition,
-                    identity,
-                    this,
-                    priority -> hasSlack || priority != Priority.OPTIONAL);
+            factory = new ClientFactory(host.getEnvironment(), definition, identity, this, new Admission() {
+                @Override
+                public boolean mayStart(Priority priority) {
+                    return hasSlack || priority != Priority.OPTIONAL;
+                }
+
+                @Override
+                public double getPressure() {
+                    return pressure;
+                }
+            });
             server = new FloodfillServer(
                     host.getEnvironment(),
                     definition,

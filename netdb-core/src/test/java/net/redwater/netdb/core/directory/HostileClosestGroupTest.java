@@ -120,6 +120,16 @@ class HostileClosestGroupTest {
     }
 
     @Test
+    void deferredPublishThatOnlyTheSeniorsConfirmIsBusy() {
+        sybils.forEach(sybil -> sybil.host.crashProcess());
+        fixture.clientRouter.pressure = 1;
+        fixture.network.getScheduler().schedule(4000, () -> fixture.clientRouter.pressure = 0);
+
+        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Busy.class);
+        fixture.assertFound(2, false);
+    }
+
+    @Test
     void versionOnThreeSeniorsIsNotSavedBecauseTheOtherFiveMakeARead() {
         List<DirectoryFixture.Router> silentSeniors = seniors.subList(3, 8);
         for (RequestType type : List.of(RequestType.STORE, RequestType.FLOOD)) {
