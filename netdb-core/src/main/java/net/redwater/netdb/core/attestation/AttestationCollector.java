@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.attestation;
 
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -50,41 +50,32 @@ final class AttestationCollector {
     /** Asks {@code primaries}, with the rest of {@code rankedMembers} as spares, until {@code quorums} have attested. */
     void start(List<Quorum> quorums, List<Contact> rankedMembers, List<Contact> primaries) {
         List<Request.CompletionRule> rules = CompletionRules.create(rankedMembers, quorums, member -> false);
+        long timeoutAtMillis = context.getMonotonicMillis() + ROUND_TIMEOUT_MILLIS;
         sendRound(quorums, rankedMembers, primaries, rules, 1, response -> {
+            if (Quorum.areMet(quorums, getFirmSigners()::contains)
+                    || response.replies().size() == rankedMembers.size()
+                    || context.getMonotonicMillis() >= timeoutAtMillis
+                    || isOverloaded(quorums, response)) {
+                deliverAttestations();
+                return;
+            }
+            // Invalid replies or refusals have ended the round early and could do so again, so the second has no rules.
             List<Contact> missing = rankedMembers.stream()
                     .filter(member -> !attestations.containsKey(member))
                     .toList();
-            Quorum seniorQuorum = QuorumPolicy.getGroupReadQuorum(groups.senior());
-            if (isRefusedByJuniorsOnly(response) && !seniorQuorum.isMet(attestations::containsKey)) {
-                List<Contact> seniors =
-                        missing.stream().filter(groups.senior()::contains).toList();
-                sendRound(
-                        List.of(),
-                        seniors,
-                        seniors,
-                        CompletionRules.create(seniors, List.of(seniorQuorum), attestations::containsKey),
-                        1,
-                        lastResponse -> deliverAttestations());
-            } else if (!Quorum.areMet(quorums, findResponders(response)::contains)
-                    || response.replies().size() == rankedMembers.size()
-                    || Quorum.areMet(quorums, getFirmSigners()::contains)) {
-                deliverAttestations();
-            } else {
-                // Invalid replies satisfied the rules and could do so again, so the second round has none.
-                sendRound(quorums, missing, missing, List.of(), missing.size(), lastResponse -> deliverAttestations());
-            }
+            sendRound(quorums, missing, missing, List.of(), missing.size(), lastResponse -> deliverAttestations());
         });
     }
 
-    /** Such refusals may be those of Sybils. They end a round before most seniors are asked, who can attest alone. */
-    private boolean isRefusedByJuniorsOnly(Response response) {
-        Set<Contact> refusingReplicas = new HashSet<>();
-        response.refusals().forEach(refusal -> refusingReplicas.add(refusal.floodfill()));
-        response.replies().forEach(reply -> refusingReplicas.add(reply.floodfill()));
-        findResponders(response).forEach(refusingReplicas::remove);
-        return !QuorumPolicy.getGroupReadQuorum(groups.closest()).isMet(member -> !refusingReplicas.contains(member))
-                && groups.senior().stream().noneMatch(refusingReplicas::contains)
-                && groups.senior().stream().anyMatch(attestations::containsKey);
+    /** Refusals may be those of Sybils, so they show no overload while seniors reply and none of them refuses. */
+    private boolean isOverloaded(List<Quorum> quorums, Response response) {
+        List<Contact> responders = findResponders(response);
+        List<Contact> seniors = Stream.concat(
+                        response.replies().stream().map(Response.Reply::floodfill),
+                        response.refusals().stream().map(Response.Refusal::floodfill))
+                .filter(groups.senior()::contains)
+                .toList();
+        return !Quorum.areMet(quorums, responders::contains) && (seniors.isEmpty() || !responders.containsAll(seniors));
     }
 
     /** Surplus attestations would cost each client bytes and a verification, so those of older versions are dropped. */
