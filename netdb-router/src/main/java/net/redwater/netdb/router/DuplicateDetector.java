@@ -1,12 +1,12 @@
 package net.redwater.netdb.router;
 
 import java.util.Optional;
+import java.util.function.Consumer;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RouterRecord;
-import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
@@ -41,14 +41,15 @@ final class DuplicateDetector implements Interceptors {
 
     /** A publish may sign again with a higher version, so that is unknown until the latest publish is saved. */
     @Override
-    public PublishObserver observeOwnPublish(SignedRecord record) {
+    public PublishObserver interceptOwnPublish(PublishObserver observer) {
         long publishNumber = ++publishCount;
         savedVersion = UNKNOWN_VERSION;
-        return result -> {
+        Consumer<OperationResult> callback = result -> {
             if (publishNumber == publishCount && result instanceof OperationResult.Saved saved) {
                 savedVersion = saved.record().getHeader().version();
             }
         };
+        return new PublishObserver(record -> {}, callback).andThen(observer);
     }
 
     void scheduleLookup(RouterNode node) {

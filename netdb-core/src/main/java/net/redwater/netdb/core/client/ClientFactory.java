@@ -3,7 +3,7 @@ package net.redwater.netdb.core.client;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -12,7 +12,6 @@ import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.ServiceIdentity;
-import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
@@ -59,17 +58,17 @@ public final class ClientFactory {
     public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {
         WorkBudget workBudget = new WorkBudget(environment.clock());
         ClientContext context = createContext(tunnels, workBudget, () -> !workBudget.isRenewalDue());
-        return new Publisher(context, service, versionMemory, restrictionMemory, record -> result -> {});
+        return new Publisher(context, service, versionMemory, restrictionMemory, UnaryOperator.identity());
     }
 
-    /** Creates the publisher of the router's own record. {@code observer} gets each record, then its result. */
-    public Publisher createDirectPublisher(Channel directChannel, Function<SignedRecord, PublishObserver> observer) {
+    /** Creates the publisher of the router's own record. {@code interceptor} decorates the observer of each publish. */
+    public Publisher createDirectPublisher(Channel directChannel, UnaryOperator<PublishObserver> interceptor) {
         return new Publisher(
                 createContext(new DirectPool(directChannel)),
                 routerIdentity,
                 versionMemory,
                 restrictionMemory,
-                observer);
+                interceptor);
     }
 
     /** Creates a client without tunnels. It may look up only the router's own record, which names its origin anyway (R11). */

@@ -1,10 +1,21 @@
 package net.redwater.netdb.core.client;
 
-/** Follows one publish after its first signature. */
-@FunctionalInterface
-public interface PublishObserver {
-    /** Called when the publish signs its body again, because the replicas hold a version that is not lower (R1). */
-    default void handleNewVersion(long version) {}
+import java.util.function.Consumer;
+import net.redwater.netdb.core.record.SignedRecord;
 
-    void handleResult(OperationResult result);
+/**
+ * Follows one publish.
+ *
+ * @param signatureListener gets each version when it is signed. The first waits for a verified clock, and higher ones follow if the
+ *     replicas show other records of this owner (R1).
+ * @param callback gets the result, also if nothing was signed
+ */
+public record PublishObserver(Consumer<SignedRecord> signatureListener, Consumer<OperationResult> callback) {
+    PublishObserver(Consumer<OperationResult> callback) {
+        this(record -> {}, callback);
+    }
+
+    public PublishObserver andThen(PublishObserver next) {
+        return new PublishObserver(signatureListener.andThen(next.signatureListener), callback.andThen(next.callback));
+    }
 }

@@ -3,9 +3,8 @@ package net.redwater.netdb.core.client;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Delegation;
@@ -31,7 +30,7 @@ public final class Publisher {
     private final RecordSigner signer;
     private final OperationTracker operations;
     private final OperationGuard guard;
-    private final Function<SignedRecord, PublishObserver> observer;
+    private final UnaryOperator<PublishObserver> interceptor;
 
     /** Grows over the automatic retries of an outage. Each call of the application resets it, since that caller waits for a result. */
     private final Backoff backoff;
@@ -57,10 +56,10 @@ public final class Publisher {
             Identity owner,
             VersionMemory versionMemory,
             RestrictionMemory restrictionMemory,
-            Function<SignedRecord, PublishObserver> observer) {
+            UnaryOperator<PublishObserver> interceptor) {
         this.context = context;
         this.owner = owner;
-        this.observer = observer;
+        this.interceptor = interceptor;
         signer = new RecordSigner(context.environment(), context.network().parameters(), owner, versionMemory);
         operations = new OperationTracker(context);
         guard = new OperationGuard(context);
@@ -80,16 +79,13 @@ public final class Publisher {
 
     /** Publishes {@code body} once, without its expired entry points, whoever may read the current record. */
     public void publish(RecordBody body, Consumer<OperationResult> callback) {
-        publish(body, version -> {}, callback);
+        publish(body, new PublishObserver(callback));
     }
 
-    /**
-     * Also passes each version to {@code versionListener} when it is signed. The first waits for a verified clock, and higher
-     * ones follow if the replicas show other records of this owner.
-     */
-    public void publish(RecordBody body, LongConsumer versionListener, Consumer<OperationResult> callback) {
+    /** Also tells {@code observer} of each version that it signs. */
+    public void publish(RecordBody body, PublishObserver observer) {
         backoff.reset();
-        new Publish(body, ReaderPolicy.WIDEN, versionListener, callback).start();
+        new Publish(body, ReaderPolicy.WIDEN, observer).start();
     }
 
     /** Publishes a service's {@code record} once. Unless {@code policy} permits wider readers, it first looks the record up. */
@@ -104,7 +100,7 @@ public final class Publisher {
         backoff.reset();
         republisher.start(
                 bodySupplier,
-                (body, callback) -> new Publish(body, ReaderPolicy.WIDEN, version -> {}, callback).start(),
+                (body, callback) -> new Publish(body, ReaderPolicy.WIDEN, new PublishObserver(callback)).start(),
                 listener);
     }
 
@@ -131,7 +127,7 @@ public final class Publisher {
         republisher.stop();
         backoff.reset();
         if (host == null) {
-            new Publish(null, ReaderPolicy.WIDEN, version -> {}, callback).start();
+            new Publish(null, ReaderPolicy.WIDEN, new PublishObserver(callback)).start();
             return;
         }
         // A delegation that is issued after the result must not be from the second that the withdrawal retires.
@@ -144,7 +140,8 @@ public final class Publisher {
                     : 0;
             context.schedule(Math.max(0, delayMillis), () -> callback.accept(result));
         };
-        host.queue().submitUnchecked(new Publish(null, ReaderPolicy.WIDEN, version -> {}, delayedCallback)::start);
+        host.queue()
+                .submitUnchecked(new Publish(null, ReaderPolicy.WIDEN, new PublishObserver(delayedCallback))::start);
     }
 
     /** Returns whether the hosted record is not published because it would widen the service's readers. */
@@ -174,7 +171,7 @@ public final class Publisher {
             Consumer<RecordProbe.Version> checkListener,
             Consumer<OperationResult> callback) {
         CheckedPublishQueue queue = Objects.requireNonNull(host).queue();
-        Publish publish = new Publish(record, policy, version -> {}, callback);
+        Publish publish = new Publish(record, policy, new PublishObserver(callback));
         if (policy == ReaderPolicy.WIDEN) {
             queue.submitUnchecked(publish::start);
             return;
@@ -210,30 +207,23 @@ public final class Publisher {
 
         private final @Nullable List<ClientPublicKey> clients;
         private final ReaderPolicy policy;
-        private final LongConsumer versionListener;
-        private final Consumer<OperationResult> callback;
+        private final PublishObserver observer;
 
         /** In running time. The timeout includes the lookup and every wait. */
         private final long callMillis = context.environment().clock().getRunningMillis();
 
         private boolean conditional;
         private byte[] encodedBody = new byte[0];
-        private PublishObserver publishObserver = result -> {};
 
-        Publish(
-                @Nullable RecordBody body,
-                ReaderPolicy policy,
-                LongConsumer versionListener,
-                Consumer<OperationResult> callback) {
+        Publish(@Nullable RecordBody body, ReaderPolicy policy, PublishObserver observer) {
             this.body = body;
             this.policy = policy;
-            this.versionListener = versionListener;
-            this.callback = callback;
+            this.observer = interceptor.apply(observer);
             clients = body instanceof ServiceRecord record ? record.authorizedClients() : null;
         }
 
         void start() {
-            operations.startCall(callback, trackedCallback -> {
+            operations.startCall(observer.callback(), trackedCallback -> {
                 guard.runPublish(callMillis, this::startOperation, trackedCallback);
                 return Cancellable.NONE;
             });
@@ -249,9 +239,7 @@ public final class Publisher {
 
         @Override
         public SignedRecord signRecord() {
-            SignedRecord record = recordSignature(signer.signRecord(encodedBody, changesReaders()));
-            publishObserver.handleNewVersion(record.getHeader().version());
-            return record;
+            return recordSignature(signer.signRecord(encodedBody, changesReaders()));
         }
 
         private void startOperation(Consumer<OperationResult> guardedCallback) {
@@ -269,7 +257,6 @@ public final class Publisher {
                     conditional
                             ? signer.signConditionalRecord(encodedBody)
                             : signer.signRecord(encodedBody, changesReaders()));
-            publishObserver = observer.apply(record);
             Consumer<OperationResult> resultCallback = result -> {
                 handleResult(result);
                 guardedCallback.accept(result);
@@ -314,7 +301,7 @@ public final class Publisher {
         }
 
         private SignedRecord recordSignature(SignedRecord record) {
-            versionListener.accept(record.getHeader().version());
+            observer.signatureListener().accept(record);
             if (host != null && body != null) {
                 host.readers().handleSignedRecord(record);
             }
@@ -322,7 +309,6 @@ public final class Publisher {
         }
 
         private void handleResult(OperationResult result) {
-            publishObserver.handleResult(result);
             if (conditional && result instanceof OperationResult.Saved saved) {
                 // A save intersects every earlier one, so no replica has shown a missed change of readers.
                 signer.handleObservedRecord(saved.record());

@@ -3,7 +3,6 @@ package net.redwater.netdb.core.node;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
-import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.RequestType;
 
@@ -16,9 +15,9 @@ public interface Interceptors {
         return handler;
     }
 
-    /** Receives each record that the router publishes for itself, and returns the observer of that publish. */
-    default PublishObserver observeOwnPublish(SignedRecord record) {
-        return result -> {};
+    /** Returns what follows one publish of the router's own record in place of {@code observer}. */
+    default PublishObserver interceptOwnPublish(PublishObserver observer) {
+        return observer;
     }
 
     /** Returns the pool that an identity uses in place of {@code pool}. */

@@ -121,7 +121,7 @@ public final class RouterNode {
                 directChannel,
                 loadControl,
                 destinations,
-                clientFactory.createDirectPublisher(directChannel, interceptors::observeOwnPublish));
+                clientFactory.createDirectPublisher(directChannel, interceptors::interceptOwnPublish));
         tunnelManager = new TunnelManager(
                 environment, parameters, identity, presence, exchange, membership, membership::checkConnectivity);
         malformedDatagramCounter = environment

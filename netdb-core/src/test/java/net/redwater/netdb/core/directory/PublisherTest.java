@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
@@ -36,7 +37,10 @@ class PublisherTest {
         Publisher publisher = network.clientRouter.createPublisher();
 
         OperationResult result = network.awaitResult(callback -> {
-            publisher.publish(TestRecords.createBody(1), droppedVersions::add, callback);
+            publisher.publish(
+                    TestRecords.createBody(1),
+                    new PublishObserver(
+                            record -> droppedVersions.add(record.getHeader().version()), callback));
             network.advanceTime(100);
             publisher.publish(TestRecords.createBody(2), laterResult -> {});
         });

@@ -15,7 +15,6 @@ import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.RouterRecord;
-import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -56,9 +55,9 @@ final class NatNetwork {
             });
             Interceptors observer = new Interceptors() {
                 @Override
-                public PublishObserver observeOwnPublish(SignedRecord record) {
-                    publishedRecord = RouterRecord.decode(record.getBody());
-                    return result -> {};
+                public PublishObserver interceptOwnPublish(PublishObserver observer) {
+                    return observer.andThen(new PublishObserver(
+                            record -> publishedRecord = RouterRecord.decode(record.getBody()), result -> {}));
                 }
             };
             Endpoint socket = Endpoint.ofIpv4(0, externalEndpoint.port());

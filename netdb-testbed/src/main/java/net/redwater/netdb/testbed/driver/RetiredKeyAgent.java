@@ -2,10 +2,13 @@ package net.redwater.netdb.testbed.driver;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.plan.RandomStream;
 import net.redwater.netdb.testbed.plan.RetiredKeyUse;
@@ -62,7 +65,11 @@ final class RetiredKeyAgent {
                         body,
                         (versionListener, callback) -> {
                             AtomicBoolean signed = new AtomicBoolean();
-                            publisher.publish(body, versionListener.andThen(version -> signed.set(true)), result -> {
+                            Consumer<SignedRecord> signatureListener = record -> {
+                                signed.set(true);
+                                versionListener.accept(record.getHeader().version());
+                            };
+                            publisher.publish(body, new PublishObserver(signatureListener, result -> {
                                 if (!signed.get()) {
                                     // Identifies the delegation in the history.
                                     versionListener.accept(Objects.requireNonNull(key.delegation())
@@ -70,7 +77,7 @@ final class RetiredKeyAgent {
                                 }
                                 callback.accept(result);
                                 context.publishCounts.countResult(result);
-                            });
+                            }));
                         });
         publisher.close();
     }

@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.driver;
 
 import java.util.SplittableRandom;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -151,8 +152,10 @@ final class ServiceAgent {
                         body,
                         (versionListener, callback) -> currentPublisher.publish(
                                 body,
-                                versionListener,
-                                callback.andThen(result -> handleResult(attemptNumber, result))));
+                                new PublishObserver(
+                                        record -> versionListener.accept(
+                                                record.getHeader().version()),
+                                        callback.andThen(result -> handleResult(attemptNumber, result)))));
     }
 
     private boolean isPublishingAt(long timeMicros) {

@@ -86,8 +86,10 @@ public final class RouterRecorder implements NodeObserver {
             }
 
             @Override
-            public PublishObserver observeOwnPublish(SignedRecord record) {
-                return beginOwnPublish(record, interceptors.observeOwnPublish(record));
+            public PublishObserver interceptOwnPublish(PublishObserver observer) {
+                OwnPublish publish = new OwnPublish();
+                return new PublishObserver(publish::handleSignature, publish::handleResult)
+                        .andThen(interceptors.interceptOwnPublish(observer));
             }
 
             @Override
@@ -214,23 +216,25 @@ public final class RouterRecorder implements NodeObserver {
         importedState = Increment.OpenState.EMPTY;
     }
 
-    private PublishObserver beginOwnPublish(SignedRecord record, PublishObserver delegate) {
-        PendingOperation publish = beginOperation(publishes, KeyId.ofRouter(routerIndex), clockMicros.getAsLong());
-        publish.setRecord(record);
-        publish.setBody(record.getBody());
-        return new PublishObserver() {
-            @Override
-            public void handleNewVersion(long version) {
-                recordVersion(publish, version);
-                delegate.handleNewVersion(version);
-            }
+    /** A publish of the router's own record, which enters the history with its first signature. */
+    private final class OwnPublish {
+        private @Nullable PendingOperation operation;
 
-            @Override
-            public void handleResult(OperationResult result) {
-                recordResult(publish, result);
-                delegate.handleResult(result);
+        void handleSignature(SignedRecord record) {
+            if (operation == null) {
+                operation = beginOperation(publishes, KeyId.ofRouter(routerIndex), clockMicros.getAsLong());
+                operation.setRecord(record);
+                operation.setBody(record.getBody());
+            } else {
+                recordVersion(operation, record.getHeader().version());
             }
-        };
+        }
+
+        void handleResult(OperationResult result) {
+            if (operation != null) {
+                recordResult(operation, result);
+            }
+        }
     }
 
     /** Replicas may hold every version that a publish has signed (R1), so each but the last is recorded as abandoned. */

@@ -10,7 +10,6 @@ import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
-import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -61,8 +60,8 @@ public final class Misbehavior {
             }
 
             @Override
-            public PublishObserver observeOwnPublish(SignedRecord record) {
-                return delegate.observeOwnPublish(record);
+            public PublishObserver interceptOwnPublish(PublishObserver observer) {
+                return delegate.interceptOwnPublish(observer);
             }
 
             @Override

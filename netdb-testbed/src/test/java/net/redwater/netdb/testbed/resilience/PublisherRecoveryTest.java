@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -98,8 +99,18 @@ class PublisherRecoveryTest {
     void twoHostsSharingAKeyConvergeAfterSigningTheSameVersion() {
         List<OperationResult> results = new ArrayList<>();
         List<Long> versions = new ArrayList<>();
-        publisher.getPublisher(service).publish(network.createRecord(), versions::add, results::add);
-        secondPublisher.getPublisher(service).publish(network.createRecord(), versions::add, results::add);
+        publisher
+                .getPublisher(service)
+                .publish(
+                        network.createRecord(),
+                        new PublishObserver(
+                                signed -> versions.add(signed.getHeader().version()), results::add));
+        secondPublisher
+                .getPublisher(service)
+                .publish(
+                        network.createRecord(),
+                        new PublishObserver(
+                                signed -> versions.add(signed.getHeader().version()), results::add));
         assertThat(versions.get(1)).isEqualTo(versions.get(0));
 
         network.advanceTime(OPERATION_TIMEOUT_MILLIS);
@@ -179,8 +190,11 @@ class PublisherRecoveryTest {
         host.start();
         ServiceRecord body = network.createRecord();
         List<Long> firstVersions = new ArrayList<>();
-        OperationResult result =
-                network.awaitResult(callback -> host.getPublisher(service).publish(body, firstVersions::add, callback));
+        OperationResult result = network.awaitResult(callback -> host.getPublisher(service)
+                .publish(
+                        body,
+                        new PublishObserver(
+                                signed -> firstVersions.add(signed.getHeader().version()), callback)));
         assertThat(result)
                 .isInstanceOfSatisfying(
                         OperationResult.Saved.class,
