@@ -27,6 +27,20 @@ Each change has a directed test. Those of the first four rows and of 103523 were
 | Republish when all voters do | Violations fell from 141 to 0 in 103786, and from 7 to 1 in 102698. One floodfill that kept its records is a source for the others. |
 | That, and members of a small table sample without a backoff for 30 s (chosen) | 0 in 102698. Before, a retry came every 4 s and first asked one floodfill, which could be the absent one. |
 
+## Erased founders outvoted the network
+
+Seed 1103050 broke promise 3 on `bdf637e7`. We had inferred that the erased floodfills did not know the record's holder. The trace showed more: 7 of 16 founders
+were erased and 6 paused, so a poll of the seeds had 6 stale votes for the founders' roster and 3 fresh ones, which are not over a third. The erased founders confirmed that
+roster to each other, and then voted fresh. Within a minute the running routers had dropped the 6 later members, 4 of which were running.
+
+| Option | Result |
+|---|---|
+| Erased votes count as silence | Not built: a network whose founders are all erased could never restart. |
+| Wait for 3 founders that kept their roster, if any reply shows another | Not built: one liar could block a restart, and 2 erased founders of 3 would wait forever. |
+| Erased voters count toward the quorum, and abstain (chosen) | The seed passes, and so does a directed test that fails without the change. A liar chooses the roster if it is the only founder that replies beside a majority of erased ones. |
+
+909546 reproduces only on `56f709fd`, and is not traced.
+
 ## Result
 
 The 625 retired-key seeds from 80,000 to 99,999 had 16 failures before and none after; the changes were made on some of them. That run went

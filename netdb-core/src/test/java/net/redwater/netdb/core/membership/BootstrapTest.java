@@ -56,6 +56,25 @@ class BootstrapTest {
     }
 
     @Test
+    void erasedFoundersAdoptTheRosterOfTheFoundersThatKeptIt() {
+        MembershipCluster cluster = new MembershipCluster(7);
+        cluster.addRouter();
+        cluster.addRouter();
+        MembershipCluster.startAsTable(cluster.getRouters(0, 9));
+        cluster.waitForAgreement(9, 5000);
+
+        for (MembershipRouter founder : cluster.getRouters(1, 7)) {
+            founder.crash();
+            founder.getHost().getStorage().eraseTables();
+            founder.start(Membership::recordRestart);
+        }
+
+        cluster.advanceTime(2000);
+        cluster.assertThroughout(
+                60_000, router -> assertThat(router.getFloodfills()).hasSize(9));
+    }
+
+    @Test
     void newRouterDownloads2500FloodfillsInUnderThreeSeconds() {
         MembershipCluster cluster = new MembershipCluster(3);
         cluster.getNetwork().setDelayMillis(100);

@@ -87,7 +87,7 @@ class MembershipFormatTest {
         PeerTime time =
                 new PeerTime(millis, !flag, first % 2 == 0 ? ClockJump.NONE : new ClockJump(millis, -millis / 2));
         Vote vote = new Vote(
-                List.of(Vote.Freshness.values()).get(Math.floorMod(second, 3)),
+                List.of(Vote.Freshness.values()).get(Math.floorMod(second, Vote.Freshness.values().length)),
                 flag,
                 second % 2 == 0,
                 time,

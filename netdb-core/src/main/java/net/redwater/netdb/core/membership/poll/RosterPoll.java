@@ -103,7 +103,11 @@ public final class RosterPoll {
         }
     }
 
-    private record ReceivedVote(Response.Reply reply, Vote vote) {}
+    private record ReceivedVote(Response.Reply reply, Vote vote) {
+        boolean isErased() {
+            return vote.freshness() == Vote.Freshness.ERASED;
+        }
+    }
 
     private final MembershipContext context;
     private final List<Roster> bases;
@@ -193,6 +197,10 @@ public final class RosterPoll {
                 .toList();
         hotKeyVotes = votes.stream().map(received -> received.vote().hotKeys()).toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();
+        // Erased voters abstain, or they would confirm the founders' roster to each other and then outvote the network.
+        if (!votes.stream().allMatch(ReceivedVote::isErased)) {
+            votes.removeIf(ReceivedVote::isErased);
+        }
         // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
         boolean hasEnoughFresh = freshVotes.size() >= (sample.peers().size() <= 5 ? 2 : 3);
         boolean sufficient = switch (requirement) {
@@ -227,7 +235,7 @@ public final class RosterPoll {
     private boolean isCounted(Vote vote) {
         return switch (vote.freshness()) {
             case FRESH -> true;
-            case STALE ->
+            case STALE, ERASED ->
                 !hasChangedRoster
                         || !vote.rosterDigest().equals(context.getFounders().getDigest());
             case CUT_OFF -> false;

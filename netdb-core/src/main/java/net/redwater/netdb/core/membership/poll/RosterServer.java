@@ -114,6 +114,9 @@ public final class RosterServer {
         if (local.isCutOff()) {
             return Vote.Freshness.CUT_OFF;
         }
+        if (local.isErased()) {
+            return Vote.Freshness.ERASED;
+        }
         return local.isFresh() ? Vote.Freshness.FRESH : Vote.Freshness.STALE;
     }
 

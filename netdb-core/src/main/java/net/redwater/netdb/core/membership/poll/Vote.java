@@ -35,7 +35,9 @@ public record Vote(
         STALE,
         FRESH,
         /** The voter may have been removed, so only its time counts. */
-        CUT_OFF
+        CUT_OFF,
+        /** The voter has lost its roster with its disk, and knows only the founders. */
+        ERASED
     }
 
     private static final List<Freshness> FRESHNESS_VALUES = List.of(Freshness.values());

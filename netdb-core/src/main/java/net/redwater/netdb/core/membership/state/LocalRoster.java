@@ -122,6 +122,11 @@ public final class LocalRoster {
         return origin == Origin.FOUNDERS || origin == Origin.PARTIAL_IMPORT;
     }
 
+    /** Returns whether this router has run before, and has neither stored nor polled a roster. */
+    public boolean isErased() {
+        return hasRunBefore && lacksTable();
+    }
+
     /** Returns whether a majority confirmed the roster within the last view lag, by a verified clock. */
     public boolean isFresh() {
         return getAgeMillis() < SlotSchedule.MAX_VIEW_LAG_MILLIS
