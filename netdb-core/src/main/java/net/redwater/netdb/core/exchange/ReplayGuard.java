@@ -19,7 +19,7 @@ final class ReplayGuard {
     /** The backdating, the nonce's resolution, the way through the tunnel, and the fan-out's timeout. */
     static final int MAX_TRANSIT_MILLIS = MAX_BACKDATING_MILLIS + 1000 + 2000 + Request.MAX_TIMEOUT_MILLIS;
 
-    /** The caller refuses queries beyond this rate, which takes 18 MiB with the default clock skew. */
+    /** The caller refuses queries beyond this rate, which takes 24 MiB with the default clock skew. */
     static final int MAX_QUERIES_PER_SECOND = 25_000;
 
     private static final int MIN_FILTER_CAPACITY = 1 << 8;
@@ -88,27 +88,30 @@ final class ReplayGuard {
         startMillis = Long.MIN_VALUE / 2;
     }
 
-    /** A query that is older than this process may have been answered by the previous one, whose filters are lost. */
-    static boolean isAgeAccepted(long ageMillis, long uptimeMillis, long maxClockSkewMillis) {
-        return ageMillis >= -maxClockSkewMillis
-                && ageMillis <= Math.min(maxClockSkewMillis + MAX_TRANSIT_MILLIS, uptimeMillis);
-    }
-
     /** Returns false if the query has expired. That needs no key, since a forged nonce fails the decryption anyway. */
     boolean isTimely(long nonce) {
-        return !QueryNonces.isExpiring(nonce)
-                || isAgeAccepted(
-                        networkTimeMillis.getAsLong() - QueryNonces.getTimeMillis(nonce),
-                        clock.getMonotonicMillis() - startMillis,
-                        maxClockSkewMillis);
+        if (!QueryNonces.isExpiring(nonce)) {
+            return true;
+        }
+        long ageMillis = networkTimeMillis.getAsLong() - QueryNonces.getTimeMillis(nonce);
+        // Each estimate of the time may be off by one skew. A query that is older than this process may have been
+        // answered by the previous one, whose filters are lost.
+        return ageMillis >= -2 * maxClockSkewMillis
+                && ageMillis <= Math.min(getMaxAgeMillis(), clock.getMonotonicMillis() - startMillis);
+    }
+
+    /** A forward step of most floodfills ages no query, and an origin learns of it only at its next poll. */
+    private long getMaxAgeMillis() {
+        long maxAgeMillis = maxClockSkewMillis + MAX_TRANSIT_MILLIS;
+        long advanceMillis = clock.getRecentAdjustmentMillis(maxAgeMillis) - clock.getDisputedOffsetMillis();
+        return maxAgeMillis + Math.max(0, Math.min(maxClockSkewMillis, advanceMillis));
     }
 
     /** Records an authentic, timely, expiring query, and returns false if it may have been recorded before. */
     boolean addFingerprint(long fingerprint) {
-        long nowMillis = clock.getMonotonicMillis();
-        // The estimate of the network's time moves by up to one skew, which lengthens the time for which a nonce is
-        // timely.
-        long retentionMillis = 3 * maxClockSkewMillis + MAX_TRANSIT_MILLIS;
+        long nowMillis = clock.getRunningMillis();
+        // A nonce is timely for three skews, and for one more if the estimate of the network's time moves.
+        long retentionMillis = 4 * maxClockSkewMillis + MAX_TRANSIT_MILLIS;
         while (!filters.isEmpty() && nowMillis - filters.getFirst().lastAdditionMillis > retentionMillis) {
             totalCapacity -= filters.removeFirst().capacity;
         }

@@ -108,6 +108,18 @@ class ReplayTest {
     }
 
     @Test
+    void queryThatIsDatedTwoSkewsAheadIsAnsweredOnce() {
+        network.origin.host().setClockOffsetMillis(2 * SKEW_MILLIS);
+        FanOutPlan futurePlan = sealer.sealRequest(request).getPlan();
+
+        assertThat(isAnswered(futurePlan)).isTrue();
+        for (int index = 0; index < 30; index++) {
+            network.scheduler.advanceTime(10_000);
+            assertThat(isAnswered(futurePlan)).isFalse();
+        }
+    }
+
+    @Test
     void sealerRecoversWhenItsClockIsSetBack() {
         network.origin.host().setClockOffsetMillis(7_200_000);
         assertThat(isAnswered(sealer.sealRequest(request).getPlan())).isFalse();
