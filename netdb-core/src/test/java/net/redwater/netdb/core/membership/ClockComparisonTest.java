@@ -102,6 +102,26 @@ class ClockComparisonTest {
         assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).hasValue(0);
     }
 
+    @Test
+    void verifiedClocksWithinTheSkewVouchForTheTimeOfMostReplies() {
+        List<Long> offsets = new ArrayList<>(Collections.nCopies(10, 0L));
+        offsets.addAll(List.of(-50_000L, -50_000L));
+        ClockComparison comparison = new ClockComparison(offsets, offsets, 30, OptionalLong.empty(), 18, 0, List.of());
+
+        assertThat(comparison.confirmsAdjustment(0, MAX_SKEW_MILLIS)).isTrue();
+        assertThat(comparison.confirmsAdjustment(50_000, MAX_SKEW_MILLIS)).isFalse();
+        assertThat(comparison.confirmsAdjustment(-11_000, MAX_SKEW_MILLIS)).isFalse();
+    }
+
+    @Test
+    void systemClockReplacesAMedianWithWhichItAgrees() {
+        List<Long> offsets = List.of(0L, 4000L, 4000L, 4000L, 5000L, 52_000L, 53_000L, 54_000L, 54_000L);
+
+        assertThat(new ClockComparison(offsets, List.of(), 9, OptionalLong.empty(), 0, 0, List.of())
+                        .findAdjustment(0, MAX_SKEW_MILLIS))
+                .hasValue(0);
+    }
+
     private static ClockComparison compare(long honestOffsetMillis, int liarCount, long liarOffsetMillis) {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(PEER_COUNT - liarCount, honestOffsetMillis));
         offsets.addAll(Collections.nCopies(liarCount, liarOffsetMillis));

@@ -84,7 +84,10 @@ public final class ClockVerifier {
         if (comparison.offsetsMillis().isEmpty() || (probing && everVerified)) {
             return;
         }
-        if (comparison.disputesAdjustment(0, getMaxSkewMillis())) {
+        long correctionMillis = clock.getCorrectionMillis();
+        if (comparison.disputesAdjustment(0, getMaxSkewMillis())
+                || disputesMedian(comparison)
+                || (correctionMillis != 0 && comparison.confirmsAdjustment(-correctionMillis, getMaxSkewMillis()))) {
             startProbing();
             return;
         }
@@ -281,12 +284,16 @@ public final class ClockVerifier {
         prober.probePeers(sample.peers(), sample.peers().size(), result -> {
             List<PeerTime> times =
                     result.replies().values().stream().map(ProbeReply::time).toList();
-            if (start.compareTimes(sample, times, true)
-                    .disputesAdjustment(
-                            -context.clockOffsets().getMedianMillis().orElse(0), getMaxSkewMillis())) {
+            if (disputesMedian(start.compareTimes(sample, times, true))) {
                 startProbing();
             }
         });
+    }
+
+    /** Returns whether the floodfills have left the median of the earlier samples, which dates this router's queries. */
+    private boolean disputesMedian(ClockComparison comparison) {
+        return comparison.disputesAdjustment(
+                -context.clockOffsets().getMedianMillis().orElse(0), getMaxSkewMillis());
     }
 
     private void recordSamples(ClockComparison comparison, long adjustmentMillis) {

@@ -88,10 +88,9 @@ public record ClockComparison(
                 || (2 * agreeingCount > peerCount - silentCount && isVouchedFor(adjustmentMillis, maxSkewMillis));
     }
 
-    /** Returns whether over a third of the peers agree with the wall time plus {@code adjustmentMillis}, by verified clocks. */
+    /** Returns whether over a third of the peers have verified clocks within the skew of the wall time plus {@code adjustmentMillis}. */
     public boolean isVouchedFor(long adjustmentMillis, long maxSkewMillis) {
-        return 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, getToleranceMillis(maxSkewMillis))
-                > peerCount;
+        return 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, maxSkewMillis + roundTripMillis) > peerCount;
     }
 
     /** Returns whether most replies disagree with the wall time plus {@code adjustmentMillis}. */
@@ -103,7 +102,8 @@ public record ClockComparison(
 
     /**
      * Returns what to add to the wall time: preferably what leads to the system time, else nothing, else what leads to the
-     * peers' median. That needs a decisive majority, unless it is within the skew of the system time. Empty if they confirm none.
+     * peers' median. That needs a decisive majority, unless it is within the skew of the system time. A system time that
+     * agrees with that median replaces it. Empty if they confirm none.
      */
     public OptionalLong findAdjustment(long systemAdjustmentMillis, long maxSkewMillis) {
         for (long adjustmentMillis : List.of(systemAdjustmentMillis, 0L)) {
@@ -115,10 +115,10 @@ public record ClockComparison(
             return OptionalLong.empty();
         }
         long adjustmentMillis = -getMedianMillis();
-        boolean isTolerable = Math.abs(adjustmentMillis - systemAdjustmentMillis) <= maxSkewMillis;
+        long errorMillis = Math.abs(adjustmentMillis - systemAdjustmentMillis);
         return isDecisive(adjustmentMillis, maxSkewMillis)
-                        || (isTolerable && confirmsAdjustment(adjustmentMillis, maxSkewMillis))
-                ? OptionalLong.of(adjustmentMillis)
+                        || (errorMillis <= maxSkewMillis && confirmsAdjustment(adjustmentMillis, maxSkewMillis))
+                ? OptionalLong.of(errorMillis <= maxSkewMillis / 2 ? systemAdjustmentMillis : adjustmentMillis)
                 : OptionalLong.empty();
     }
 
