@@ -109,6 +109,6 @@ public final class ClientFactory {
                 new HedgeBudget(environment.clock()),
                 workBudget,
                 new HotKeys(environment),
-                new RetainedRecords());
+                new RetainedRecords(network.epochSchedule()));
     }
 }

@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import net.redwater.netdb.core.collection.BoundedMap;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.EpochSchedule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class RetainedRecords {
     private static final int MAX_UNREPLICATED_COUNT = 32;
 
-    /** Records that few replicas held. Those and the publisher may crash. */
+    private final EpochSchedule epochSchedule;
+
+    /** Records that few replicas held, which may crash, or that the next epoch's replicas may lack after a failed publish. */
     private final Map<RecordKey, SignedRecord> unreplicatedRecords = new BoundedMap<>(MAX_UNREPLICATED_COUNT);
 
     /** Has an entry per key with lookups in progress, which bounds it. */
@@ -29,6 +33,10 @@ final class RetainedRecords {
 
         @Nullable
         SignedRecord acceptedRecord;
+    }
+
+    RetainedRecords(EpochSchedule epochSchedule) {
+        this.epochSchedule = epochSchedule;
     }
 
     void beginLookup(RecordKey key) {
@@ -43,7 +51,10 @@ final class RetainedRecords {
     void updateRecord(SignedRecord record, boolean replicated) {
         Objects.requireNonNull(pendingLookups.get(record.getKey())).acceptedRecord = record;
         unreplicatedRecords.remove(record.getKey());
-        if (!replicated) {
+        RecordHeader header = record.getHeader();
+        if (!replicated
+                || epochSchedule.getEpoch(record.getKey(), header.publishTimeMillis())
+                        != epochSchedule.getEpoch(record.getKey(), header.expiresAtMillis())) {
             unreplicatedRecords.put(record.getKey(), record);
         }
     }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.rotation;
 
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -49,6 +51,34 @@ class RotationTest {
         }
         network.advanceTime(ROTATION_MILLIS + 59_000 - network.getTimeMillis());
         assertThat(listReplicaStamps(network, newer)).hasSizeGreaterThan(16).containsOnly(newer.getStamp());
+    }
+
+    @Test
+    void readerKeepsFindingAVersionThatAFailedPublishStoredOnlyInTheOldEpoch() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(60)
+                .relayCount(20)
+                .epochSchedule((key, wallTimeMillis) -> wallTimeMillis < ROTATION_MILLIS ? 0 : 1)
+                .start();
+        SimulatedRouter publisher = network.getRouter(60);
+        SimulatedRouter reader = network.getRouter(61);
+        ServiceIdentity service = network.createService();
+        assertSaved(publisher, service, network.createRecord());
+        List<SimulatedRouter> newReplicas = new ArrayList<>(network.resolveContacts(FloodfillTable.of(
+                        network.getDefinition().founders())
+                .getReplicas(network.getDefinition()
+                        .getRoutingKey(network.getCrypto(), service.address().getKey(), 1))
+                .getMembers()));
+        ServiceRecord update = network.createRecord();
+        network.partitionRouters(newReplicas);
+        assertThat(publisher.publish(service, update)).isInstanceOf(OperationResult.Unavailable.class);
+        network.removePartitions();
+        network.advanceTime(ROTATION_MILLIS - 2000 - network.getTimeMillis());
+        assertFound(reader, service, update);
+
+        network.advanceTime(3000);
+
+        assertFound(reader, service, update);
     }
 
     /** Returns the version that each replica of epochs 0 and 1 holds for the key of {@code record}. */
