@@ -21,7 +21,6 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
-import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +146,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
         // Weaker quorums wait for more sources, so that no hostile relay or proxy can choose the answers (R6).
         ReadTally.Strength strength = tally.getStrength(groups);
-        readGroups = strength == ReadTally.Strength.NONE ? readGroups : groups;
+        if (strength != ReadTally.Strength.NONE || (context.membership().isReadable() && tally.isRead(groups))) {
+            readGroups = groups;
+        }
         boolean sufficient = switch (strength) {
             case CONFIRMED_READ, BOTH_GROUPS_READ -> true;
             case SENIOR_READ ->
@@ -280,10 +281,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     private OperationResult createResult(SignedRecord record, boolean confirmed) {
-        // ResultTimeCheck decides about a record that is live by only one of the two times.
-        Clock clock = context.environment().clock();
-        if (VersionMemory.SeenVersion.of(record).liveUntilMillis()
-                <= Math.min(clock.getWallTimeMillis(), clock.getSystemTimeMillis())) {
+        if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
             return new OperationResult.NotFound(confirmed);
         }
         try {

@@ -89,11 +89,16 @@ final class OperationGuard {
         return outdated ? new OperationResult.Unavailable("this router's clock changed during the publish") : result;
     }
 
-    /** A read by a verified time stands while both clocks stay within the skew of it, like that of any reader with such a clock. */
+    /** A success by a verified time stands while both clocks stay within the skew of it, like that of any router with such a clock. */
     private boolean isResultValid(OperationResult result, ClockReading start) {
         ClockReading end = new ClockReading(environment.clock());
-        boolean isRead = result instanceof OperationResult.Found || result instanceof OperationResult.NotFound;
-        return end.revision() == start.revision() || (isRead && end.getShiftMillis(start) <= maxClockSkewMillis);
+        // A record may have been signed between two larger steps that cancel each other.
+        boolean isSuccess = result instanceof OperationResult.Saved saved
+                ? Math.abs(saved.record().getHeader().publishTimeMillis()
+                                - environment.clock().getWallTimeMillis())
+                        <= 2 * maxClockSkewMillis
+                : result instanceof OperationResult.Found || result instanceof OperationResult.NotFound;
+        return end.revision() == start.revision() || (isSuccess && end.getShiftMillis(start) <= maxClockSkewMillis);
     }
 
     /** A suspend is added to the monotonic time only once it is confirmed, which may be after a later call has begun. */

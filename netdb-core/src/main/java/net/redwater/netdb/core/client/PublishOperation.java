@@ -23,6 +23,10 @@ final class PublishOperation implements StoreOperation.Listener {
 
         /** Signs it above the record that was last passed to {@link #findConflict}. */
         SignedRecord signRecord();
+
+        /** Signs it again with an earlier date than that of {@code record}, or returns null if that is impossible. */
+        @Nullable
+        SignedRecord redateRecord(SignedRecord record);
     }
 
     private final ClientContext context;
@@ -89,6 +93,16 @@ final class PublishOperation implements StoreOperation.Listener {
         record = draft.signRecord();
         start();
         return true;
+    }
+
+    @Override
+    public boolean handleFutureDate() {
+        SignedRecord redatedRecord = draft.redateRecord(record);
+        if (redatedRecord != null) {
+            record = redatedRecord;
+            start();
+        }
+        return redatedRecord != null;
     }
 
     /** The publish's result is the weakest among those of its stores. */

@@ -242,6 +242,12 @@ public final class Publisher {
             return recordSignature(signer.signRecord(encodedBody, changesReaders()));
         }
 
+        @Override
+        public @Nullable SignedRecord redateRecord(SignedRecord record) {
+            SignedRecord redatedRecord = findReaderRejection() == null ? signer.redateRecord(record) : null;
+            return redatedRecord == null ? null : recordSignature(redatedRecord);
+        }
+
         private void startOperation(Consumer<OperationResult> guardedCallback) {
             long nowMillis = context.environment().clock().getWallTimeMillis();
             OperationResult failure = findFailure(nowMillis);

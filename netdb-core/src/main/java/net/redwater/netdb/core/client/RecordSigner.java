@@ -91,7 +91,7 @@ final class RecordSigner {
         version = Math.min(version + (changesReaders ? MAX_CONDITIONAL_VERSION_COUNT : 0), maxVersion);
         // A withdrawal is signed without a lookup.
         knownVersion = body.length == 0 ? knownVersion : version;
-        return signVersion(body, version, nowMillis);
+        return signVersion(body, version, choosePublishTimeMillis(nowMillis));
     }
 
     boolean hasSigned() {
@@ -109,7 +109,23 @@ final class RecordSigner {
      */
     SignedRecord signConditionalRecord(byte[] body) {
         assert canSignConditionally();
-        return signVersion(body, getPreviousVersion() + 1, getPublishTimeMillis());
+        return signVersion(body, getPreviousVersion() + 1, choosePublishTimeMillis(getPublishTimeMillis()));
+    }
+
+    /**
+     * Signs the body of {@code record}, which the replicas refuse as future-dated, with the next version and the current time.
+     * Returns null if that time is no earlier, or if no conditional version may follow {@code record}.
+     */
+    @Nullable
+    SignedRecord redateRecord(SignedRecord record) {
+        long nowMillis = getPublishTimeMillis();
+        if (record.getHeader().publishTimeMillis() <= nowMillis
+                || record.getHeader().version() != getPreviousVersion()
+                || !canSignConditionally()) {
+            return null;
+        }
+        observedExpiryMillis = 0;
+        return signVersion(record.getBody(), getPreviousVersion() + 1, nowMillis);
     }
 
     private long getPreviousVersion() {
@@ -135,10 +151,10 @@ final class RecordSigner {
                 .reduce(nowMillis, Math::max);
     }
 
-    private SignedRecord signVersion(byte[] body, long version, long nowMillis) {
+    private SignedRecord signVersion(byte[] body, long version, long publishTimeMillis) {
         highestVersion = version;
-        SignedRecord record = SignedRecord.sign(
-                environment.crypto(), parameters, owner, version, choosePublishTimeMillis(nowMillis), body);
+        SignedRecord record =
+                SignedRecord.sign(environment.crypto(), parameters, owner, version, publishTimeMillis, body);
         // The publish need not wait for this write: if it is lost, the replicas show the higher version.
         versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
         return record;

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.overload.Priority;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
@@ -48,6 +49,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
         /** Reports a newer version that another host, or a forgotten run of this one, published, or a later one of this publisher. Returns whether that has ended this store. */
         boolean handleNewerRecord(SignedRecord newerRecord);
+
+        /** Reports that honest replicas refuse the record as future-dated. Returns whether that has ended this store. */
+        boolean handleFutureDate();
 
         void handleResult(OperationResult result);
     }
@@ -190,7 +194,12 @@ final class StoreOperation implements AttemptScheduler.Operation {
         responseCount++;
         replies.recordResponse(attempt, response);
         SignedRecord newerRecord = tally.findNewerRecord(response);
-        if (newerRecord != null && listener.handleNewerRecord(newerRecord)) {
+        boolean isFutureDated = replies.findRejectedResult(getGroups().senior())
+                .filter(rejected -> rejected.reason() == RejectionReason.FUTURE_DATED)
+                .isPresent();
+        if (newerRecord != null
+                ? listener.handleNewerRecord(newerRecord)
+                : isFutureDated && listener.handleFutureDate()) {
             return true;
         }
         strength = Collections.max(List.of(strength, tally.getStrength()));

@@ -37,8 +37,9 @@ final class VersionMemory {
                     (record.isWithdrawal() ? -1 : 1) * record.getHeader().expiresAtMillis());
         }
 
+        /** {@link ResultTimeCheck} decides about a version that is live by only one of the two times. */
         boolean isLive(Clock clock) {
-            return clock.getWallTimeMillis() < liveUntilMillis;
+            return Math.min(clock.getWallTimeMillis(), clock.getSystemTimeMillis()) < liveUntilMillis;
         }
     }
 

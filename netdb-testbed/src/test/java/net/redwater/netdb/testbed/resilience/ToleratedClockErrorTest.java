@@ -2,6 +2,8 @@ package net.redwater.netdb.testbed.resilience;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -9,8 +11,10 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A reader's tolerated clock error gives no wrong answer when it adds to another offset. */
+/** A tolerated clock error gives neither a wrong answer nor a failed call when it adds to another offset. */
 class ToleratedClockErrorTest {
     private final SimulatedNetwork network =
             SimulatedNetwork.builder().floodfillCount(12).start();
@@ -59,6 +63,102 @@ class ToleratedClockErrorTest {
         advanceTo(record.getHeader().expiresAtMillis() - 75_000);
 
         assertThat(reader.lookup(service.address())).isNotInstanceOf(OperationResult.NotFound.class);
+    }
+
+    /** The readers date their queries by the first offset until their next poll. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void queriesAreAnsweredWhileTheReadersMedianIsOutdated(int sign) {
+        ServiceIdentity service = network.createService();
+        publisher.publish(service, network.createRecord());
+        stepFloodfillClocks(sign * 25_000L);
+        network.advanceTime(120_000);
+        stepFloodfillClocks(sign * -75_000L);
+        network.advanceTime(1000);
+
+        assertThat(network.getRouters().subList(20, 24))
+                .allSatisfy(router ->
+                        assertThat(router.lookup(service.address())).isInstanceOf(OperationResult.Found.class));
+    }
+
+    @Test
+    void versionIsSignedAgainIfTheReplicasRefuseItsInheritedDate() {
+        ServiceIdentity service = publishDuringForwardStep();
+        stepFloodfillClocks(-50_000);
+        network.advanceTime(1000);
+
+        assertThat(publisher.publish(service, network.createRecord())).isInstanceOf(OperationResult.Saved.class);
+    }
+
+    @Test
+    void saveStandsIfAStepWithinTheSkewMakesItsInheritedDateAFutureOne() {
+        ServiceIdentity service = publishDuringForwardStep();
+
+        OperationResult result = network.awaitResult(callback -> {
+            publisher.getPublisher(service).publish(network.createRecord(), callback);
+            stepOtherClocks(-25_000);
+            publisher.getPublisher(service).publish(network.createRecord(), laterResult -> {});
+        });
+
+        assertThat(result).isInstanceOf(OperationResult.Saved.class);
+    }
+
+    @Test
+    void routerReturnsToItsSystemClockOnceTheFloodfillsConfirmIt() {
+        reader.stepClock(40_000);
+        network.advanceTime(5000);
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis());
+
+        stepFloodfillClocks(20_000);
+        network.advanceTime(60_000);
+
+        assertThat(reader.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis() + 40_000);
+    }
+
+    /** Without the seniors, only a live record makes a read. */
+    @Test
+    void recordIsFoundIfTheClockByWhichItHadExpiredIsCorrectedJustBeforeTheDeadline() {
+        SimulatedNetwork largeNetwork =
+                SimulatedNetwork.builder().floodfillCount(40).start();
+        ServiceIdentity service = Stream.generate(largeNetwork::createService)
+                .filter(candidate -> largeNetwork.getClosestReplicas(candidate.address()).stream()
+                                .filter(largeNetwork.getSeniorReplicas(candidate.address())::contains)
+                                .count()
+                        <= 2)
+                .findFirst()
+                .orElseThrow();
+        SimulatedRouter client = largeNetwork.getRouter(42);
+        SignedRecord record = largeNetwork
+                .getRouter(41)
+                .publish(service, largeNetwork.createRecord())
+                .getServedRecord();
+        client.stepClock(25_000);
+        largeNetwork.advanceTime(record.getHeader().expiresAtMillis() - 20_000 - largeNetwork.getTimeMillis());
+        largeNetwork.getSeniorReplicas(service.address()).forEach(senior -> senior.setPaused(true));
+        List<OperationResult> results = new ArrayList<>();
+        client.getClient().lookup(service.address(), results::add);
+        largeNetwork.advanceTime(9000);
+
+        largeNetwork.getRouters().subList(0, 20).forEach(floodfill -> floodfill.setPaused(true));
+        client.stepClock(-25_000);
+        largeNetwork.advanceTime(1000);
+
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
+    }
+
+    /** Returns a service whose record is dated 45 s ahead. */
+    private ServiceIdentity publishDuringForwardStep() {
+        ServiceIdentity service = network.createService();
+        stepOtherClocks(50_000);
+        network.advanceTime(5000);
+        assertThat(publisher.publish(service, network.createRecord())).isInstanceOf(OperationResult.Saved.class);
+        stepOtherClocks(-50_000);
+        network.advanceTime(5000);
+        return service;
+    }
+
+    private void stepFloodfillClocks(long stepMillis) {
+        network.getRouters().subList(0, 12).forEach(floodfill -> floodfill.stepClock(stepMillis));
     }
 
     private boolean rotatesWithin(ServiceIdentity service, long durationMillis) {
