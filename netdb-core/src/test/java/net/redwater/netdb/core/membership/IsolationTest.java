@@ -153,6 +153,29 @@ class IsolationTest {
     }
 
     @Test
+    void plainRouterLearnsWithinTwelveSecondsOfARemovalThatFollowsItsIsolation() {
+        MembershipCluster reference = startWithIsolatedRouter();
+        long startMillis = reference.getWallMillis();
+        reference.waitUntil(() -> reference.getRouter(0).getFloodfills().size() == 11, 90_000);
+        MembershipCluster cluster = startWithIsolatedRouter();
+        MembershipRouter router = cluster.getRouter(12);
+        cluster.advanceTime(reference.getWallMillis() - startMillis - 1800);
+
+        cluster.healPartition();
+        cluster.waitUntil(router::isOperational, 2000);
+
+        assertThat(router.getFloodfills()).hasSize(12);
+        cluster.waitUntil(() -> router.getFloodfills().size() == 11, 12_000);
+    }
+
+    /** Cuts off the last of 12 floodfills together with a plain router. */
+    private static MembershipCluster startWithIsolatedRouter() {
+        MembershipCluster cluster = MembershipCluster.start(12, 1);
+        cluster.partition(cluster.getRouters(11, 13));
+        return cluster;
+    }
+
+    @Test
     void deadPeersAndLossCauseNoFalseAlarm() {
         MembershipCluster cluster = MembershipCluster.start(100, 20);
         cluster.getNetwork().setLossProbability(0.02);

@@ -227,6 +227,7 @@ public final class RosterRefresher {
     private void handleResult(RosterPoll.Result result, boolean wide) {
         RosterPoll.Availability availability = result.availability();
         poll = null;
+        boolean wasIsolated = state == State.ISOLATED;
         latestPollFailed = result.delta() == null || local.isCutOff();
         // Neither a longer timeout nor the seeds help while most peers reply but are cut off, and recover within
         // seconds.
@@ -246,7 +247,7 @@ public final class RosterRefresher {
             }
             state = State.ISOLATED;
         }
-        scheduleNextPoll(result, wide);
+        scheduleNextPoll(result, wide, wasIsolated && state == State.CONNECTED);
         resultListener.accept(result);
     }
 
@@ -261,7 +262,7 @@ public final class RosterRefresher {
                 && context.getFounders().findMember(context.getOwnPosition()) == null;
     }
 
-    private void scheduleNextPoll(RosterPoll.Result result, boolean wide) {
+    private void scheduleNextPoll(RosterPoll.Result result, boolean wide, boolean reconnected) {
         if (state == State.AWAITING_SEEDS) {
             List<Contact> peers = new ArrayList<>(context.network().seeds());
             context.network().founders().forEach(founder -> peers.add(founder.contact()));
@@ -288,10 +289,17 @@ public final class RosterRefresher {
         boolean retry = latestPollFailed
                 || (isIsolated() && delta != null && !delta.changes().isEmpty());
         timer = context.schedule(
-                retry ? retryBackoff.generateDelayMillis() : generateIntervalMillis(result), this::startAttempt);
+                retry ? retryBackoff.generateDelayMillis() : generateIntervalMillis(result, reconnected),
+                this::startAttempt);
     }
 
-    private long generateIntervalMillis(RosterPoll.Result result) {
+    private long generateIntervalMillis(RosterPoll.Result result, boolean reconnected) {
+        if (reconnected) {
+            // The floodfills of this router's side can still be removed for their silence, after the poll that ends it.
+            return context.environment()
+                    .random()
+                    .nextLong(SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS, SlotSchedule.SLOT_MILLIS);
+        }
         // The first interval has a wider range, so that routers that start together do not poll together.
         long minMillis =
                 local.getOrigin() == LocalRoster.Origin.POLL ? MIN_INTERVAL_MILLIS : MembershipContext.TIMEOUT_MILLIS;
