@@ -400,3 +400,12 @@ A model that had written none of these changes reviewed them on `75f95b93`, by r
 | A publisher that keeps a majority's time (`f46d3603`) | Stricter for a constant table; it now counts only the floodfills listed at the correction. The test keeps both former cases, whose save now has the wrong date, and a rightly dated save is a violation. `PublisherRecoveryTest` only gains a test. |
 | `AttemptQueueTest` (`141bfb0f`) | Stricter: three new tests, and no former one changed. None covers a late refusal from before a small decrease. By the code it also discards the growth since that decrease, so it can remove more than 30% of the window. |
 | 4 devnets at once in CI instead of 8 (`3a88381e`) | The schedules, seed, clients and limits are unchanged, but **the environment is easier, and was changed after a failure**: with 8, beside heavy simulations, 6 schedules had late or failed calls. It is justified, because this checker measures no load and cannot tell a starved process from a defect. The simulations were a second variable, so that run does not show that 8 alone are too many. A pass says nothing about deadlines on an oversubscribed host. |
+
+## Two false reports of the checker
+
+Both changes widen an excuse to what `docs/guarantees.md` already stated, and have tests of both sides. No former test changed.
+
+| Seed on `bdf637e7` | Why no router can succeed | The checker now |
+|---|---|---|
+| 2015690 (promise 3) | A store and its repetition to one replica were lost. 11 s later every holder was erased or cut off. The checker assumed that this replica held the version. | Drops that assumption if the scenario loses datagrams and the replica's snapshots lack the version. |
+| 2028516 | 2 of 7 floodfills restarted with old disks, crashed 1.4 s later, and restarted 0.3 s before 2 others paused. Those 4 can make a save. The checker took the second restart for one with kept disks. | Counts a disk as lost until its floodfill has run for 5 s. |

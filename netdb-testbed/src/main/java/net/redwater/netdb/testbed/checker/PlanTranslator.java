@@ -49,7 +49,8 @@ final class PlanTranslator {
                         .map(group -> new Topology.Partition(toPeriod(group.interval()), group.memberIndexes()))
                         .toList(),
                 routerIndex -> getJoinMicros(plan.getRouters().get(routerIndex)),
-                routerIndex -> plan.getRouters().get(routerIndex).isFirewalled());
+                routerIndex -> plan.getRouters().get(routerIndex).isFirewalled(),
+                plan.getScenario().network().lossPercent() > 0);
     }
 
     AdmissionDelay createAdmissionDelay(long probationMillis) {

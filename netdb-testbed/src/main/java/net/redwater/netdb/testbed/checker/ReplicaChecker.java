@@ -156,7 +156,12 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
                 || !neighborhood.isAmongClosest(peer, windowStartMicros)) {
             return false;
         }
+        // A store and its one repetition can both be lost.
+        boolean missedStore = truth.getTopology().hasDatagramLoss()
+                && snapshots.hasLog(peer.index())
+                && snapshots.getVersion(peer.index(), neighborhood.position(), held.timeMicros()) < save.version();
         return (truth.isConnected(save)
+                        && !missedStore
                         && neighborhood.isAmongClosest(peer, save.startMicros())
                         && !peer.isFaulty(save.startMicros(), held.timeMicros()))
                 || snapshots.getVersion(peer.index(), neighborhood.position(), windowStartMicros) >= save.version();

@@ -66,7 +66,8 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
         long endMicros = restartMicros + FaultInterval.RECOVERY_MICROS;
         Predicate<RouterTimeline> isMissing =
                 replica -> replica.hasFault(fault -> fault.overlaps(restartMicros, endMicros)
-                        && (fault.kind() != FaultInterval.Kind.CRASHED || fault.untilMicros() > restartMicros));
+                                && (fault.kind() != FaultInterval.Kind.CRASHED || fault.untilMicros() > restartMicros))
+                        || hasUnrepairedDiskLoss(replica, restartMicros);
         Predicate<Neighborhood> lacksSources = group -> !group.isBelowOneThird(isMissing, restartMicros, endMicros)
                 || group.hasUnreachablePredecessors(restartMicros, restartMicros, endMicros);
         List<RouterTimeline> members = Stream.of(closest, seniors)
@@ -80,6 +81,12 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                         && (lacksSources.test(seniors)
                                 || (members.stream().anyMatch(isMissing)
                                         && members.stream().noneMatch(isReady))));
+    }
+
+    /** Returns whether {@code replica} has lost its disk, and has not run for the time of a recovery from then until {@code timeMicros}. */
+    private static boolean hasUnrepairedDiskLoss(RouterTimeline replica, long timeMicros) {
+        return replica.listOutages().stream()
+                .anyMatch(outage -> outage.contains(timeMicros) && replica.losesDisk(outage.fromMicros(), timeMicros));
     }
 
     /** A floodfill that is paused from its restart until {@code timeMicros} has sent nothing, so no peer knows of that restart. */

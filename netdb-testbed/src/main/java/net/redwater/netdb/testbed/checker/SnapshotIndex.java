@@ -17,6 +17,10 @@ final class SnapshotIndex {
                 .forEach(recorder -> logsByRouterIndex.put(recorder.getRouterIndex(), recorder.getReplicaLog()));
     }
 
+    boolean hasLog(int routerIndex) {
+        return logsByRouterIndex.containsKey(routerIndex);
+    }
+
     /** Returns the version in the last snapshot or acknowledgment up to {@code timeMicros}; 0 if there is none or the router is on another host. */
     long getVersion(int routerIndex, long position, long timeMicros) {
         ReplicaLog log = logsByRouterIndex.get(routerIndex);

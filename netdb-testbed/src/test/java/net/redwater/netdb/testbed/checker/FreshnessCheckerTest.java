@@ -151,6 +151,17 @@ class FreshnessCheckerTest {
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, FAILED_LOOKUP", "8, PROMISE_1"})
+    void diskThatWasLostJustBeforeAnotherCrashIsNotKept(int crashSecond, FindingKind expectedKind) {
+        run.addFault(FaultInterval.Kind.DISK_LOSS, 1, 2, 0, 1);
+        run.addFault(CRASHED, crashSecond, 20, 0, 1);
+        run.addFault(FaultInterval.Kind.PAUSED, 21, 60, 2, 3);
+        run.addLookup(30, UNAVAILABLE);
+
+        assertThat(run.listFindings()).containsExactly(expectedKind);
+    }
+
     @Test
     void coversARestartWithNoReplicaMissingAndNoneReady() {
         addRestartOfTheClosest(16, 17);

@@ -127,6 +127,27 @@ class ReplicaCheckerTest {
     }
 
     @Test
+    void replicaThatMissedTheStoreOnLossyLinksIsNoSource() {
+        run.enableDatagramLoss();
+        run.addFault(FaultInterval.Kind.PAUSED, 15, SyntheticRun.NEVER, 2, 3, 4, 5, 6, 7);
+        run.addSnapshot(80, 1, oldVersion);
+        run.addSnapshot(80, 0, oldVersion);
+        assertThat(run.listFindings()).isEmpty();
+
+        run.addSnapshot(90, 1, newVersion);
+        run.addSnapshot(91, 0, oldVersion);
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
+    void datagramLossAloneExcusesNoMissingRecord() {
+        run.enableDatagramLoss();
+        run.addSnapshot(71, 0, oldVersion);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+    }
+
+    @Test
     void countsTheSixtySecondsFromWhenAnHonestReplicaHoldsTheRecord() {
         run.addFault(FaultInterval.Kind.CRASHED, 5, 15, 0, 1);
         run.addFault(FaultInterval.Kind.HOSTILE, 0, SyntheticRun.NEVER, 2, 3, 4, 5, 6, 7);
