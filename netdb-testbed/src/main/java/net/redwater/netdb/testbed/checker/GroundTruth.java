@@ -288,13 +288,20 @@ final class GroundTruth {
                                 .hasWrongClock(operation.startMicros(), operation.endMicros()));
     }
 
-    /** Returns the latest time that the clock showed during {@code publish}. The history has only the offset at its end. */
+    /**
+     * Returns the latest time by which {@code publish} may have been signed. The history has only the system clock's offset at its end,
+     * which misses a forward step that was undone meanwhile, or that the router keeps although another step has cancelled it.
+     */
     private long getMaxSigningTimeMillis(Operation publish) {
-        return publish.getEndWallTimeMillis()
-                + getRouter(publish.routerIndex()).faults().stream()
-                        .filter(fault -> isClockCorrectedDuring(fault, publish))
-                        .mapToLong(fault -> Math.max(0, fault.clockStepMillis()))
-                        .sum();
+        long forwardMillis = getRouter(publish.routerIndex()).faults().stream()
+                .filter(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                        && fault.fromMicros() <= publish.endMicros()
+                        && publish.startMicros() <= fault.untilMicros())
+                .mapToLong(fault -> Math.max(0, fault.clockStepMillis()))
+                .sum();
+        return forwardMillis == 0
+                ? publish.getEndWallTimeMillis()
+                : publish.endMicros() / 1000 + clockBounds.usualErrorMillis() + forwardMillis;
     }
 
     /** Returns whether its router's wrong clock is corrected during {@code publish}. The history then lacks the time by which it signed. */

@@ -64,6 +64,18 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
+    /** The publisher's system clock is right, and the floodfills outvote it only if half of them are ahead. */
+    @ParameterizedTest
+    @CsvSource({"12, 0", "11, 1"})
+    void publisherWhoseTwoStepsCancelEachOtherMayKeepTheMajoritysTime(int floodfillCount, int violationCount) {
+        stepClocks(SyntheticRun.PUBLISHER, floodfillCount, 3600);
+        stepClocks(SyntheticRun.PUBLISHER, 0, -3600);
+        run.addSave(15, true);
+        run.addLookup(60, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
     /** The publisher's clock is 40 s ahead when it signs at 20 s. */
     @ParameterizedTest
     @CsvSource({"-30, false, 22, 0", "-30, false, 31, 1", "-30, true, 22, 1", "-30, false, 15, 0", "-18, false, 15, 1"})
