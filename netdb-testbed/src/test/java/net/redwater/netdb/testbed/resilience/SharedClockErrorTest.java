@@ -278,6 +278,26 @@ class SharedClockErrorTest {
         assertSaved(publisher, service, network.createRecord());
     }
 
+    /** The first three quarters of the replies are of 5 restarted floodfills and 4 that have run throughout. */
+    @Test
+    void lateRepliesShowThatASuspendWasOfOneMachine() {
+        reader.setSystemSuspended(true);
+        network.advanceTime(2 * MINUTE_MILLIS);
+        floodfills.subList(0, 5).forEach(SimulatedRouter::start);
+        network.advanceTime(10_000);
+
+        setLastPaused(3, true);
+        reader.setSystemSuspended(false);
+        assertThat(reader.getNode().getClock().isVerified()).isFalse();
+        network.advanceTime(500);
+        setLastPaused(3, false);
+        network.advanceTime(3000);
+
+        assertThat(reader.getNode().getClock().isVerified()).isTrue();
+        assertThat(reader.getNode().getClock().getRecentAdjustmentMillis(HOUR_MILLIS))
+                .isZero();
+    }
+
     /** The third call for a key waits for the first two, with a timer of its own. */
     @Test
     void callsThatWaitWhileASuspendIsConfirmedKeepTheirTimeout() {

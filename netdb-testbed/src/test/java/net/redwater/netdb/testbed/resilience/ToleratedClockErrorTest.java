@@ -146,6 +146,19 @@ class ToleratedClockErrorTest {
         assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
     }
 
+    @Test
+    void twoBackwardStepsOfAMinorityDoNotMoveTheTimeBeyondTheSkew() {
+        network.getRouters().subList(5, 12).forEach(floodfill -> floodfill.setPaused(true));
+
+        for (int stepIndex = 0; stepIndex < 2; stepIndex++) {
+            network.getRouters().subList(0, 5).forEach(floodfill -> floodfill.stepClock(-50_000));
+            publisher.stepClock(-50_000);
+            network.advanceTime(10_000);
+        }
+
+        assertThat(publisher.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis() - 50_000);
+    }
+
     /** Returns a service whose record is dated 45 s ahead. */
     private ServiceIdentity publishDuringForwardStep() {
         ServiceIdentity service = network.createService();

@@ -155,17 +155,14 @@ public final class ClockVerifier {
                 && formerComparison.confirmsAdjustment(systemAdjustmentMillis, getMaxSkewMillis())) {
             // A router that had verified this time before the peers' steps would have kept it too.
             adjustClock(formerComparison, systemAdjustmentMillis, replies);
-        } else if (adjustment.isPresent() && isAdjustmentPlausible(adjustment.getAsLong(), replies)) {
+        } else if (adjustment.isPresent()
+                && isAdjustmentPlausible(adjustment.getAsLong(), replies)
+                && !isSuspendUndecided(comparison, adjustment.getAsLong(), replies)) {
             adjustClock(comparison, adjustment.getAsLong(), replies);
         } else if (!comparison.isComplete()) {
             probeClocks(true);
         } else if (!clock.isVerified() && everVerified && isStepNegligible(comparison, systemAdjustmentMillis)) {
-            adjustClock(
-                    comparison,
-                    comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
-                            ? 0
-                            : systemAdjustmentMillis,
-                    replies);
+            adjustClock(comparison, chooseUnconfirmedAdjustment(comparison, systemAdjustmentMillis), replies);
         } else if (clock.isVerified()) {
             clock.setDisputedOffsetMillis(-adjustment.orElse(0));
             // Queries are dated by the peers' median, whether or not this router follows it.
@@ -191,17 +188,39 @@ public final class ClockVerifier {
                 || areMostContinuous(replies, adjustmentMillis);
     }
 
-    private static boolean areMostContinuous(Collection<ProbeReply> replies, long adjustmentMillis) {
-        long continuousCount = replies.stream()
-                .filter(reply -> reply.continuousMillis() >= Math.abs(adjustmentMillis))
+    /** Returns whether the replies that were not awaited could show that only this machine was suspended. */
+    private boolean isSuspendUndecided(
+            ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
+        long durationMillis = Math.min(adjustmentMillis, getRetentionMillis());
+        return adjustmentMillis > getMaxSkewMillis()
+                && !comparison.isComplete()
+                && !areMostContinuous(replies, durationMillis)
+                && 2 * (replies.size() - countContinuous(replies, durationMillis)) < comparison.peerCount();
+    }
+
+    private static boolean areMostContinuous(Collection<ProbeReply> replies, long durationMillis) {
+        return 2 * countContinuous(replies, durationMillis) > replies.size();
+    }
+
+    private static long countContinuous(Collection<ProbeReply> replies, long durationMillis) {
+        return replies.stream()
+                .filter(reply -> reply.continuousMillis() >= Math.abs(durationMillis))
                 .count();
-        return 2 * continuousCount > replies.size();
     }
 
     /** The system clock is within the skew of the last verified time, so both are tolerable, and any replies may choose. */
     private boolean isStepNegligible(ClockComparison comparison, long systemAdjustmentMillis) {
         return Math.abs(systemAdjustmentMillis) <= getMaxSkewMillis()
                 && !comparison.offsetsMillis().isEmpty();
+    }
+
+    /** Backward steps must not add up beyond the skew without a quorum, or this router would sign records that have expired. */
+    private long chooseUnconfirmedAdjustment(ClockComparison comparison, long systemAdjustmentMillis) {
+        long totalMillis = clock.getRecentAdjustmentMillis(getRetentionMillis()) + systemAdjustmentMillis;
+        return comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
+                        || (systemAdjustmentMillis < 0 && totalMillis < -getMaxSkewMillis())
+                ? 0
+                : systemAdjustmentMillis;
     }
 
     private void waitForConnection() {
@@ -218,7 +237,7 @@ public final class ClockVerifier {
         ClockJump systemJump = history.getJump();
         ClockJump inheritedJump = history.getInheritedJump();
         ClockJump sharedJump = comparison.findSharedJump(adjustmentMillis, getMaxSkewMillis());
-        long retentionMillis = context.getParameters().getMaxRetentionMillis();
+        long retentionMillis = getRetentionMillis();
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
         boolean hadRecentAdjustment = clock.getRecentAdjustmentMillis(retentionMillis) != 0;
         if (everVerified && !hadRecentAdjustment) {
@@ -269,8 +288,7 @@ public final class ClockVerifier {
      * from then until this router notices, and its next poll may be 25 s away.
      */
     private void scheduleCorrectionCheck() {
-        long jumpMillis =
-                clock.getRecentAdjustmentMillis(context.getParameters().getMaxRetentionMillis());
+        long jumpMillis = clock.getRecentAdjustmentMillis(getRetentionMillis());
         if (clock.getDisputedOffsetMillis() != 0
                 || Math.min(Math.abs(jumpMillis), Math.abs(clock.getCorrectionMillis())) > getMaxSkewMillis()) {
             correctionTimer.setDeadline(clock.getMonotonicMillis() + CORRECTION_CHECK_INTERVAL_MILLIS);
@@ -321,6 +339,10 @@ public final class ClockVerifier {
                 context,
                 local.getRoster().getMembers().stream().map(Member::getContact).toList(),
                 peerCount);
+    }
+
+    private long getRetentionMillis() {
+        return context.getParameters().getMaxRetentionMillis();
     }
 
     private long getMaxSkewMillis() {
