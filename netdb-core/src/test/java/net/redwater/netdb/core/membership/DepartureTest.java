@@ -89,6 +89,21 @@ class DepartureTest {
     }
 
     @Test
+    void refutedReportsDoNotDelayTheProbesAfterAPartition() {
+        MembershipCluster cluster = MembershipCluster.start(30, 0);
+        cluster.partition(cluster.getRouters(0, 15));
+        cluster.advanceTime(18_000);
+
+        cluster.healPartition();
+        cluster.advanceTime(18_000);
+
+        for (MembershipRouter router : cluster.getRunningRouters()) {
+            assertThat(router.getFloodfills())
+                    .noneMatch(member -> router.getMembership().isSilent(member.getPosition()));
+        }
+    }
+
+    @Test
     void floodfillThatOptsOutIsRemoved() {
         MembershipCluster cluster = MembershipCluster.start(5, 0);
         Membership membership = cluster.getRouter(4).getMembership();

@@ -154,12 +154,14 @@ final class DepartureTracker {
         boolean isFinalTick = removalAllowed
                 && slotLeftMillis > MembershipContext.TIMEOUT_MILLIS
                 && slotLeftMillis <= FINAL_PROBE_LEAD_MILLIS;
+        long suspectCount =
+                suspects.values().stream().filter(suspect -> !suspect.cleared).count();
         for (Suspect suspect : suspects.values()) {
             boolean isFinal = isFinalTick && isRemovalNear(suspect);
             if (!suspect.cleared
                     && (isFinal
                             ? suspect.probeMillis < nowMillis + slotLeftMillis - FINAL_PROBE_LEAD_MILLIS
-                            : nowMillis - suspect.probeMillis >= getProbeIntervalMillis(suspect))
+                            : nowMillis - suspect.probeMillis >= getProbeIntervalMillis(suspect, suspectCount))
                     && dueSuspects.size() < (isFinal ? MAX_FINAL_PROBES_PER_TICK : MAX_PROBES_PER_TICK)) {
                 suspect.probeMillis = nowMillis;
                 dueSuspects.add(suspect);
@@ -290,8 +292,8 @@ final class DepartureTracker {
         return context.getSlotClockMillis() - context.clock().getRunningMillis();
     }
 
-    private long getProbeIntervalMillis(Suspect suspect) {
-        long intervalMillis = Math.max(MIN_PROBE_INTERVAL_MILLIS, suspects.size() * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
+    private long getProbeIntervalMillis(Suspect suspect, long suspectCount) {
+        long intervalMillis = Math.max(MIN_PROBE_INTERVAL_MILLIS, suspectCount * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
         long boundMillis = 1000L * local.getTable().size() / MAX_NETWORK_PROBES_PER_SECOND;
         return Math.min(
                 MAX_PROBE_INTERVAL_MILLIS,
