@@ -252,6 +252,12 @@ final class GroundTruth {
                                         && publish.getStartWallTimeMillis() + fault.clockStepMillis() > maxDateMillis);
     }
 
+    /** Returns whether {@code save} is of a service's record that is dated beyond the tolerated error after the start of {@code lookup}. */
+    boolean isServiceSaveFutureDated(Operation save, Operation lookup) {
+        return save.key().kind() == KeyId.Kind.SERVICE
+                && mayBeDatedAfter(save, lookup.getStartWallTimeMillis() + clockBounds.maxErrorMillis());
+    }
+
     /** The history has a record's expiry, and so its date, only if {@code publish} was saved. */
     private boolean mayBeDatedAfter(Operation publish, long wallMillis) {
         return publish.expiresAtMillis() == 0

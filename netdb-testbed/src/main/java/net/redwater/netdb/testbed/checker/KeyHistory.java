@@ -123,9 +123,11 @@ final class KeyHistory {
      */
     boolean isNewestVersionFutureDated(Operation lookup, GroundTruth truth) {
         Operation save = findNewestSave(lookup.startMicros());
+        // A save that is itself dated so far ahead may have inherited the date of any earlier version.
+        long minVersion =
+                save == null || truth.isServiceSaveFutureDated(save, lookup) ? Long.MIN_VALUE : save.version();
         return streamPublishes()
-                .filter(publish -> publish.startMicros() <= lookup.endMicros()
-                        && (save == null || publish.version() >= save.version()))
+                .filter(publish -> publish.startMicros() <= lookup.endMicros() && publish.version() >= minVersion)
                 .anyMatch(publish -> truth.isFutureDated(publish, lookup.getStartWallTimeMillis())
                         || truth.isFutureDatedByToleratedErrors(publish, lookup));
     }

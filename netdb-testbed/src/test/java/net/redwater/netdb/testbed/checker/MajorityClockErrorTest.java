@@ -76,6 +76,20 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
     }
 
+    /** The failed publish at 20 s is dated 140 s. */
+    @ParameterizedTest
+    @CsvSource({"140, 12, 60, 0", "140, 12, 90, 1", "40, 12, 60, 1", "140, 11, 60, 1"})
+    void saveThatInheritsAFutureDateExcusesAFailureWhileThatDateIsAhead(
+            int dateSecond, int floodfillCount, int lookupSecond, int violationCount) {
+        stepClocks(SyntheticRun.PUBLISHER, floodfillCount, 120);
+        run.addPublish(20, SyntheticRun.toMicros(20) / 1000, UNAVAILABLE);
+        long version = SyntheticRun.toMicros(dateSecond) / 1000;
+        run.addPublish(40, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
+        run.addLookup(lookupSecond, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
+    }
+
     /** The publisher's clock is 40 s ahead when it signs at 20 s. */
     @ParameterizedTest
     @CsvSource({"-30, false, 22, 0", "-30, false, 31, 1", "-30, true, 22, 1", "-30, false, 15, 0", "-18, false, 15, 1"})
