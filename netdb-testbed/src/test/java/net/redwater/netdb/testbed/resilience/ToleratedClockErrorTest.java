@@ -159,6 +159,17 @@ class ToleratedClockErrorTest {
         assertThat(publisher.getNode().getClock().getWallTimeMillis()).isEqualTo(network.getTimeMillis() - 50_000);
     }
 
+    @Test
+    void publishTimeDropsAnOffsetThatTheFloodfillsHaveLeft() {
+        stepFloodfillClocks(25_000);
+        network.advanceTime(120_000);
+        stepFloodfillClocks(-75_000);
+        network.advanceTime(30_000);
+
+        assertThat(publisher.publish(network.createService(), network.createRecord()))
+                .isInstanceOf(OperationResult.Saved.class);
+    }
+
     /** Returns a service whose record is dated 45 s ahead. */
     private ServiceIdentity publishDuringForwardStep() {
         ServiceIdentity service = network.createService();

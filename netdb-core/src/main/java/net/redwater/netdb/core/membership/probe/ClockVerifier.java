@@ -165,6 +165,9 @@ public final class ClockVerifier {
             adjustClock(comparison, chooseUnconfirmedAdjustment(comparison, systemAdjustmentMillis), replies);
         } else if (clock.isVerified()) {
             clock.setDisputedOffsetMillis(-adjustment.orElse(0));
+            if (adjustment.isPresent()) {
+                clock.setPublishShiftMillis(0);
+            }
             // Queries are dated by the peers' median, whether or not this router follows it.
             if (!comparison.verifiedOffsetsMillis().isEmpty()) {
                 context.clockOffsets().clearSamples();
