@@ -4,7 +4,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.Admission;
@@ -14,6 +13,7 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one identity's operations from running on an unverified clock or a mismatched network file, and withholds any result
@@ -50,17 +50,11 @@ final class OperationGuard {
 
     /** Starts a lookup that has already waited for {@code waitMillis}, and again if the clock changes before its result. */
     Cancellable runLookup(long waitMillis, Starter starter, Consumer<OperationResult> callback) {
-        long callMillis = getRunningMillis() - waitMillis;
-        Attempts attempts = new Attempts(callMillis, starter);
-        Call call = new Call(
-                callMillis,
-                attempts::start,
-                (outdatedResult, guardedCallback) -> attempts.start(guardedCallback),
-                callback);
+        Call call = new Call(getRunningMillis() - waitMillis, starter, true, callback);
         call.startOrWait();
         return () -> {
             call.stop();
-            attempts.latest.cancel();
+            call.operation.cancel();
         };
     }
 
@@ -69,12 +63,11 @@ final class OperationGuard {
      * {@code callMillis} is in running time.
      */
     void runPublish(long callMillis, Consumer<Consumer<OperationResult>> starter, Consumer<OperationResult> callback) {
-        new Call(
-                        callMillis,
-                        starter,
-                        (result, guardedCallback) -> guardedCallback.accept(revalidatePublish(result)),
-                        callback)
-                .startOrWait();
+        Starter publishStarter = (waitMillis, guardedCallback) -> {
+            starter.accept(guardedCallback);
+            return Cancellable.NONE;
+        };
+        new Call(callMillis, publishStarter, false, callback).startOrWait();
     }
 
     /** A record is stored in the key's current epoch only if it is neither expired nor future-dated by the new time (R3). */
@@ -144,41 +137,23 @@ final class OperationGuard {
         }
     }
 
-    /** The starts of one lookup, of which only the latest is in progress. */
-    private final class Attempts {
+    private final class Call {
         private final long callMillis;
         private final Starter starter;
-        Cancellable latest = Cancellable.NONE;
-
-        Attempts(long callMillis, Starter starter) {
-            this.callMillis = callMillis;
-            this.starter = starter;
-        }
-
-        void start(Consumer<OperationResult> callback) {
-            latest = starter.start(getRunningMillis() - callMillis, callback);
-        }
-    }
-
-    private final class Call {
-        /** Continues from a result that spans a change of the clock, once that is verified. */
-        private final BiConsumer<OperationResult, Consumer<OperationResult>> recovery;
-
+        private final boolean repeatable;
         private final Consumer<OperationResult> callback;
-        private final long deadlineMillis;
+        private Cancellable operation = Cancellable.NONE;
         private Cancellable timeoutTimer = Cancellable.NONE;
-        private Consumer<Consumer<OperationResult>> starter;
         private boolean finished;
 
-        Call(
-                long callMillis,
-                Consumer<Consumer<OperationResult>> starter,
-                BiConsumer<OperationResult, Consumer<OperationResult>> recovery,
-                Consumer<OperationResult> callback) {
+        /** The result of a publish that spans a change of the clock, until that is verified. */
+        private @Nullable OperationResult pendingResult;
+
+        Call(long callMillis, Starter starter, boolean repeatable, Consumer<OperationResult> callback) {
+            this.callMillis = callMillis;
             this.starter = starter;
+            this.repeatable = repeatable;
             this.callback = callback;
-            this.recovery = recovery;
-            deadlineMillis = callMillis + CALL_TIMEOUT_MILLIS;
         }
 
         void startOrWait() {
@@ -191,12 +166,16 @@ final class OperationGuard {
 
         void start() {
             waitingCalls.remove(this);
+            if (pendingResult != null) {
+                finish(revalidatePublish(pendingResult));
+                return;
+            }
             ClockReading reading = new ClockReading(environment.clock());
-            starter.accept(result -> {
+            operation = starter.start(getRunningMillis() - callMillis, result -> {
                 if (isResultValid(result, reading)) {
                     finish(result);
                 } else if (!finished) {
-                    starter = guardedCallback -> recovery.accept(result, guardedCallback);
+                    pendingResult = repeatable ? null : result;
                     enqueue();
                 }
             });
@@ -212,13 +191,15 @@ final class OperationGuard {
 
         private void scheduleTimeout() {
             timeoutTimer.cancel();
-            timeoutTimer = environment
-                    .scheduler()
-                    .schedule(Math.max(0, deadlineMillis - getRunningMillis()), this::handleTimeout);
+            timeoutTimer = environment.scheduler().schedule(getRemainingMillis(), this::handleTimeout);
+        }
+
+        private long getRemainingMillis() {
+            return Math.max(0, callMillis + CALL_TIMEOUT_MILLIS - getRunningMillis());
         }
 
         private void handleTimeout() {
-            if (getRunningMillis() < deadlineMillis) {
+            if (getRemainingMillis() > 0) {
                 scheduleTimeout();
                 return;
             }

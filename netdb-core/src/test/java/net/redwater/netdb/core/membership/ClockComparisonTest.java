@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import net.redwater.netdb.core.membership.state.ClockComparison;
+import net.redwater.netdb.core.runtime.ClockJump;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,9 +21,7 @@ class ClockComparisonTest {
     @ValueSource(longs = {-HOUR_MILLIS, -61_000, 61_000, HOUR_MILLIS})
     void fewerThanTwoThirdsOfThePeersCannotMoveACorrectClock(long lieMillis) {
         for (int liarCount = 0; 3 * liarCount < 2 * PEER_COUNT; liarCount++) {
-            assertThat(compare(0, liarCount, lieMillis)
-                            .findAdjustment(0, MAX_SKEW_MILLIS)
-                            .orElse(0))
+            assertThat(compare(0, liarCount, lieMillis).findAdjustment(0).orElse(0))
                     .isZero();
         }
     }
@@ -31,8 +30,7 @@ class ClockComparisonTest {
     @ValueSource(longs = {-HOUR_MILLIS, -31_000, 31_000, HOUR_MILLIS})
     void oneThirdOfThePeersCannotKeepAClockWrong(long errorMillis) {
         for (int liarCount = 0; 3 * liarCount <= PEER_COUNT; liarCount++) {
-            assertThat(compare(errorMillis, liarCount, 0).findAdjustment(0, MAX_SKEW_MILLIS))
-                    .hasValue(-errorMillis);
+            assertThat(compare(errorMillis, liarCount, 0).findAdjustment(0)).hasValue(-errorMillis);
         }
     }
 
@@ -40,19 +38,16 @@ class ClockComparisonTest {
     void silentPeersLeaveTheDecisionToAMajorityOrToOverAThirdWithVerifiedClocks() {
         for (int agreeingCount = 0; agreeingCount <= PEER_COUNT; agreeingCount++) {
             for (int verifiedCount = 0; verifiedCount <= agreeingCount; verifiedCount++) {
-                ClockComparison comparison = new ClockComparison(
+                ClockComparison comparison = createComparison(
                         Collections.nCopies(agreeingCount, -HOUR_MILLIS),
                         Collections.nCopies(verifiedCount, -HOUR_MILLIS),
                         PEER_COUNT,
                         OptionalLong.empty(),
-                        PEER_COUNT - agreeingCount,
-                        0,
-                        List.of());
-                assertThat(comparison.confirmsAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
+                        PEER_COUNT - agreeingCount);
+                assertThat(comparison.confirmsAdjustment(HOUR_MILLIS))
                         .isEqualTo(2 * agreeingCount > PEER_COUNT || 3 * verifiedCount > PEER_COUNT);
-                assertThat(comparison.confirmsAdjustment(2 * HOUR_MILLIS, MAX_SKEW_MILLIS))
-                        .isFalse();
-                assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS).isPresent())
+                assertThat(comparison.confirmsAdjustment(2 * HOUR_MILLIS)).isFalse();
+                assertThat(comparison.findAdjustment(0).isPresent())
                         .as("adoption of the median")
                         .isEqualTo(2 * agreeingCount > PEER_COUNT);
             }
@@ -65,8 +60,8 @@ class ClockComparisonTest {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(17, -HOUR_MILLIS));
         offsets.addAll(rightOffsets);
 
-        assertThat(new ClockComparison(offsets, rightOffsets, 32, OptionalLong.empty(), 0, 0, List.of())
-                        .findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS))
+        assertThat(createComparison(offsets, rightOffsets, 32, OptionalLong.empty(), 0)
+                        .findAdjustment(HOUR_MILLIS))
                 .isEmpty();
     }
 
@@ -74,11 +69,11 @@ class ClockComparisonTest {
     void floodfillCountsItselfOnlyForTheTimeOfItsOwnSystemClock() {
         List<Long> offsets = Collections.nCopies(4, HOUR_MILLIS);
 
-        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(0), 4, 0, List.of())
-                        .findAdjustment(0, MAX_SKEW_MILLIS))
+        assertThat(createComparison(offsets, List.of(), 8, OptionalLong.of(0), 4)
+                        .findAdjustment(0))
                 .isEmpty();
-        assertThat(new ClockComparison(offsets, List.of(), 8, OptionalLong.of(HOUR_MILLIS), 4, 0, List.of())
-                        .findAdjustment(-HOUR_MILLIS, MAX_SKEW_MILLIS))
+        assertThat(createComparison(offsets, List.of(), 8, OptionalLong.of(HOUR_MILLIS), 4)
+                        .findAdjustment(-HOUR_MILLIS))
                 .hasValue(-HOUR_MILLIS);
     }
 
@@ -87,44 +82,53 @@ class ClockComparisonTest {
         List<Long> lies = Collections.nCopies(16, -HOUR_MILLIS);
         List<Long> firstReplies = new ArrayList<>(lies);
         firstReplies.addAll(Collections.nCopies(8, 0L));
-        ClockComparison comparison =
-                new ClockComparison(firstReplies, firstReplies, 32, OptionalLong.empty(), 0, 0, List.of());
+        ClockComparison comparison = createComparison(firstReplies, firstReplies, 32, OptionalLong.empty(), 0);
 
-        assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).isEmpty();
-        assertThat(comparison.findAdjustment(HOUR_MILLIS, MAX_SKEW_MILLIS)).isEmpty();
+        assertThat(comparison.findAdjustment(0)).isEmpty();
+        assertThat(comparison.findAdjustment(HOUR_MILLIS)).isEmpty();
         assertThat(comparison.isComplete()).isFalse();
     }
 
     @Test
     void scatteredPeersWithinTheSkewLeaveTheClockAlone() {
-        ClockComparison comparison = new ClockComparison(
-                List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, OptionalLong.empty(), 0, 0, List.of());
-        assertThat(comparison.findAdjustment(0, MAX_SKEW_MILLIS)).hasValue(0);
+        ClockComparison comparison = createComparison(
+                List.of(0L, 25_000L, 35_000L, 40_000L, 55_000L), List.of(), 5, OptionalLong.empty(), 0);
+        assertThat(comparison.findAdjustment(0)).hasValue(0);
     }
 
     @Test
     void verifiedClocksWithinTheSkewVouchForTheTimeOfMostReplies() {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(10, 0L));
         offsets.addAll(List.of(-50_000L, -50_000L));
-        ClockComparison comparison = new ClockComparison(offsets, offsets, 30, OptionalLong.empty(), 18, 0, List.of());
+        ClockComparison comparison = createComparison(offsets, offsets, 30, OptionalLong.empty(), 18);
 
-        assertThat(comparison.confirmsAdjustment(0, MAX_SKEW_MILLIS)).isTrue();
-        assertThat(comparison.confirmsAdjustment(50_000, MAX_SKEW_MILLIS)).isFalse();
-        assertThat(comparison.confirmsAdjustment(-11_000, MAX_SKEW_MILLIS)).isFalse();
+        assertThat(comparison.confirmsAdjustment(0)).isTrue();
+        assertThat(comparison.confirmsAdjustment(50_000)).isFalse();
+        assertThat(comparison.confirmsAdjustment(-11_000)).isFalse();
     }
 
     @Test
     void systemClockReplacesAMedianWithWhichItAgrees() {
         List<Long> offsets = List.of(0L, 4000L, 4000L, 4000L, 5000L, 52_000L, 53_000L, 54_000L, 54_000L);
 
-        assertThat(new ClockComparison(offsets, List.of(), 9, OptionalLong.empty(), 0, 0, List.of())
-                        .findAdjustment(0, MAX_SKEW_MILLIS))
+        assertThat(createComparison(offsets, List.of(), 9, OptionalLong.empty(), 0)
+                        .findAdjustment(0))
                 .hasValue(0);
     }
 
     private static ClockComparison compare(long honestOffsetMillis, int liarCount, long liarOffsetMillis) {
         List<Long> offsets = new ArrayList<>(Collections.nCopies(PEER_COUNT - liarCount, honestOffsetMillis));
         offsets.addAll(Collections.nCopies(liarCount, liarOffsetMillis));
-        return new ClockComparison(offsets, offsets, PEER_COUNT, OptionalLong.empty(), 0, 0, List.of());
+        return createComparison(offsets, offsets, PEER_COUNT, OptionalLong.empty(), 0);
+    }
+
+    private static ClockComparison createComparison(
+            List<Long> offsets, List<Long> verifiedOffsets, int peerCount, OptionalLong ownOffset, int silentCount) {
+        List<Long> remainingVerifiedOffsets = new ArrayList<>(verifiedOffsets);
+        List<ClockComparison.Sample> samples = new ArrayList<>();
+        for (Long offset : offsets) {
+            samples.add(new ClockComparison.Sample(offset, remainingVerifiedOffsets.remove(offset), ClockJump.NONE));
+        }
+        return new ClockComparison(samples, peerCount, ownOffset, silentCount, 0, MAX_SKEW_MILLIS);
     }
 }

@@ -145,7 +145,7 @@ public final class RosterPoll {
         startMonotonicMillis = context.getMonotonicMillis();
         hasChangedRoster = !local.lacksTable() && !local.getRoster().equals(context.getFounders());
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;
-        clockStart = new ClockComparison.Start(context.clock(), context.admission());
+        clockStart = new ClockComparison.Start(context);
     }
 
     public void start(PeerSample sample, Requirement requirement, int timeoutMillis) {

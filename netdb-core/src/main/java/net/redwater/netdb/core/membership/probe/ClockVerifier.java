@@ -1,10 +1,9 @@
 package net.redwater.netdb.core.membership.probe;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.ClockComparison;
@@ -81,13 +80,13 @@ public final class ClockVerifier {
 
     /** Checks the clock against the voters of a poll. */
     public void handlePollComparison(ClockComparison comparison) {
-        if (comparison.offsetsMillis().isEmpty() || (probing && everVerified)) {
+        if (comparison.samples().isEmpty() || (probing && everVerified)) {
             return;
         }
         long correctionMillis = clock.getCorrectionMillis();
-        if (comparison.disputesAdjustment(0, getMaxSkewMillis())
+        if (comparison.disputesAdjustment(0)
                 || disputesMedian(comparison)
-                || (correctionMillis != 0 && comparison.confirmsAdjustment(-correctionMillis, getMaxSkewMillis()))) {
+                || (correctionMillis != 0 && comparison.confirmsAdjustment(-correctionMillis))) {
             startProbing();
             return;
         }
@@ -95,10 +94,10 @@ public final class ClockVerifier {
         if (everVerified) {
             return;
         }
-        if (comparison.confirmsAdjustment(0, getMaxSkewMillis()) && isSampleSufficient(comparison)) {
+        if (comparison.confirmsAdjustment(0) && isSampleSufficient(comparison)) {
             verifyTime(comparison, 0, List.of());
             everVerified = true;
-        } else if (comparison.offsetsMillis().size() >= 2 || local.isRestartedMember()) {
+        } else if (comparison.samples().size() >= 2 || local.isRestartedMember()) {
             // With fewer votes the poll fails and is repeated, which costs the floodfills less than a probe.
             startProbing();
         }
@@ -109,8 +108,7 @@ public final class ClockVerifier {
      * word, so it takes a time for which its peers do not vouch only from the largest sample.
      */
     private boolean isSampleSufficient(ClockComparison comparison) {
-        int minPeerCount =
-                comparison.isVouchedFor(0, getMaxSkewMillis()) ? MIN_REPLICA_PEER_COUNT : Request.MAX_TARGETS;
+        int minPeerCount = comparison.isVouchedFor(0) ? MIN_REPLICA_PEER_COUNT : Request.MAX_TARGETS;
         return !local.isRestartedMember()
                 || comparison.peerCount()
                         >= Math.min(minPeerCount, local.getRoster().size() - 1);
@@ -127,32 +125,32 @@ public final class ClockVerifier {
 
     /** Three quarters of the replies usually decide. If they do not, the probe is repeated with {@code awaitsAll}. */
     private void probeClocks(boolean awaitsAll) {
-        PeerSample sample = drawPeers(Request.MAX_TARGETS);
+        compareClocks(Request.MAX_TARGETS, awaitsAll, this::handleProbeComparison);
+    }
+
+    private void compareClocks(
+            int maxPeerCount, boolean awaitsAll, BiConsumer<ClockComparison, Collection<ProbeReply>> callback) {
+        PeerSample sample = drawPeers(maxPeerCount);
         int peerCount = sample.peers().size();
         int awaitedCount = awaitsAll ? peerCount : peerCount - peerCount / 4;
-        ClockComparison.Start start = new ClockComparison.Start(clock, context.admission());
+        ClockComparison.Start start = new ClockComparison.Start(context);
         prober.probePeers(sample.peers(), awaitedCount, result -> {
             Collection<ProbeReply> replies = result.replies().values();
-            boolean allAwaited = sample.wereAllAwaited(
-                    awaitedCount, replies.size() + result.busyPositions().size());
+            int responseCount = replies.size() + result.busyPositions().size();
             List<PeerTime> times = replies.stream().map(ProbeReply::time).toList();
-            List<PeerTime> formerTimes =
-                    times.stream().map(PeerTime::toFormerTime).toList();
-            handleProbeComparison(
-                    start.compareTimes(sample, times, allAwaited),
-                    start.compareTimes(sample, formerTimes, allAwaited),
-                    replies);
+            callback.accept(
+                    start.compareTimes(sample, times, sample.wereAllAwaited(awaitedCount, responseCount)), replies);
         });
     }
 
-    private void handleProbeComparison(
-            ClockComparison comparison, ClockComparison formerComparison, Collection<ProbeReply> replies) {
+    private void handleProbeComparison(ClockComparison comparison, Collection<ProbeReply> replies) {
+        ClockComparison formerComparison = comparison.undoJumps();
         long systemAdjustmentMillis = -clock.getCorrectionMillis();
-        OptionalLong adjustment = comparison.findAdjustment(systemAdjustmentMillis, getMaxSkewMillis());
+        OptionalLong adjustment = comparison.findAdjustment(systemAdjustmentMillis);
         if (!clock.isVerified()
-                && !comparison.confirmsAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
-                && !comparison.confirmsAdjustment(0, getMaxSkewMillis())
-                && formerComparison.confirmsAdjustment(systemAdjustmentMillis, getMaxSkewMillis())) {
+                && !comparison.confirmsAdjustment(systemAdjustmentMillis)
+                && !comparison.confirmsAdjustment(0)
+                && formerComparison.confirmsAdjustment(systemAdjustmentMillis)) {
             // A router that had verified this time before the peers' steps would have kept it too.
             adjustClock(formerComparison, systemAdjustmentMillis, replies);
         } else if (adjustment.isPresent()
@@ -169,7 +167,7 @@ public final class ClockVerifier {
                 clock.setPublishShiftMillis(0);
             }
             // Queries are dated by the peers' median, whether or not this router follows it.
-            if (!comparison.verifiedOffsetsMillis().isEmpty()) {
+            if (comparison.samples().stream().anyMatch(ClockComparison.Sample::verified)) {
                 context.clockOffsets().clearSamples();
                 addOffsetSamples(comparison, 0);
             }
@@ -214,13 +212,13 @@ public final class ClockVerifier {
     /** The system clock is within the skew of the last verified time, so both are tolerable, and any replies may choose. */
     private boolean isStepNegligible(ClockComparison comparison, long systemAdjustmentMillis) {
         return Math.abs(systemAdjustmentMillis) <= getMaxSkewMillis()
-                && !comparison.offsetsMillis().isEmpty();
+                && !comparison.samples().isEmpty();
     }
 
     /** Backward steps must not add up beyond the skew without a quorum, or this router would sign records that have expired. */
     private long chooseUnconfirmedAdjustment(ClockComparison comparison, long systemAdjustmentMillis) {
         long totalMillis = clock.getRecentAdjustmentMillis(getRetentionMillis()) + systemAdjustmentMillis;
-        return comparison.disputesAdjustment(systemAdjustmentMillis, getMaxSkewMillis())
+        return comparison.disputesAdjustment(systemAdjustmentMillis)
                         || (systemAdjustmentMillis < 0 && totalMillis < -getMaxSkewMillis())
                 ? 0
                 : systemAdjustmentMillis;
@@ -239,7 +237,7 @@ public final class ClockVerifier {
     private void verifyTime(ClockComparison comparison, long adjustmentMillis, Collection<ProbeReply> replies) {
         ClockJump systemJump = history.getJump();
         ClockJump inheritedJump = history.getInheritedJump();
-        ClockJump sharedJump = comparison.findSharedJump(adjustmentMillis, getMaxSkewMillis());
+        ClockJump sharedJump = comparison.findSharedJump(adjustmentMillis);
         long retentionMillis = getRetentionMillis();
         long peerGainMillis = context.clockOffsets().getMedianMillis().orElse(0) - comparison.getMedianMillis();
         boolean hadRecentAdjustment = clock.getRecentAdjustmentMillis(retentionMillis) != 0;
@@ -300,12 +298,8 @@ public final class ClockVerifier {
 
     private void checkForCorrection() {
         scheduleCorrectionCheck();
-        PeerSample sample = drawPeers(SMALL_PROBE_PEER_COUNT);
-        ClockComparison.Start start = new ClockComparison.Start(clock, context.admission());
-        prober.probePeers(sample.peers(), sample.peers().size(), result -> {
-            List<PeerTime> times =
-                    result.replies().values().stream().map(ProbeReply::time).toList();
-            if (disputesMedian(start.compareTimes(sample, times, true))) {
+        compareClocks(SMALL_PROBE_PEER_COUNT, true, (comparison, replies) -> {
+            if (disputesMedian(comparison)) {
                 startProbing();
             }
         });
@@ -314,7 +308,7 @@ public final class ClockVerifier {
     /** Returns whether the floodfills have left the median of the earlier samples, which dates this router's queries. */
     private boolean disputesMedian(ClockComparison comparison) {
         return comparison.disputesAdjustment(
-                -context.clockOffsets().getMedianMillis().orElse(0), getMaxSkewMillis());
+                -context.clockOffsets().getMedianMillis().orElse(0));
     }
 
     private void recordSamples(ClockComparison comparison, long adjustmentMillis) {
@@ -327,13 +321,12 @@ public final class ClockVerifier {
     }
 
     private void addOffsetSamples(ClockComparison comparison, long adjustmentMillis) {
-        List<Long> unverifiedOffsetsMillis = new ArrayList<>(comparison.offsetsMillis());
-        comparison.verifiedOffsetsMillis().forEach(unverifiedOffsetsMillis::remove);
-        Stream.concat(
-                        comparison.verifiedOffsetsMillis().stream(),
-                        unverifiedOffsetsMillis.stream()
-                                .filter(offset -> context.isOffsetTolerable(offset + adjustmentMillis)))
-                .forEach(offset -> context.clockOffsets().addPollSample(offset + adjustmentMillis));
+        for (ClockComparison.Sample sample : comparison.samples()) {
+            long offsetMillis = sample.offsetMillis() + adjustmentMillis;
+            if (sample.verified() || context.isOffsetTolerable(offsetMillis)) {
+                context.clockOffsets().addPollSample(offsetMillis);
+            }
+        }
     }
 
     /** Draws from the roster, because the table depends on the clock. */

@@ -2,75 +2,69 @@ package net.redwater.netdb.core.membership.state;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Request;
-import net.redwater.netdb.core.overload.Admission;
-import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.ClockJump;
+import net.redwater.netdb.core.runtime.NetworkClock;
 
 /**
  * The system clocks of distinct peers, compared with the local wall time by one request. Every threshold is a share of the peers
  * that were asked, so neither an outage nor fast replies give a few wrong clocks more weight.
  *
- * @param offsetsMillis the wall time when the request was sent minus each peer's time
- * @param verifiedOffsetsMillis the offsets of the peers whose own clocks are verified
  * @param ownOffsetMillis the offset of the local system clock, if this router and the peers are all floodfills
  * @param silentCount the peers that gave no time until the timeout. One that was not awaited counts as disagreeing.
  * @param roundTripMillis the duration of the request, by which an offset may be too low
- * @param jumps the jump of each clock of {@code offsetsMillis}
  */
 public record ClockComparison(
-        List<Long> offsetsMillis,
-        List<Long> verifiedOffsetsMillis,
+        List<Sample> samples,
         int peerCount,
         OptionalLong ownOffsetMillis,
         int silentCount,
         long roundTripMillis,
-        List<ClockJump> jumps) {
+        long maxSkewMillis) {
     public ClockComparison {
-        assert verifiedOffsetsMillis.size() <= offsetsMillis.size() && offsetsMillis.size() + silentCount <= peerCount;
+        assert samples.size() + silentCount <= peerCount;
     }
 
-    /** The local time at which a request was sent. */
-    public static final class Start {
-        private final Clock clock;
-        private final Admission admission;
-        private final long startMillis;
-        private final int revision;
+    /** One peer's {@link PeerTime}. The offset is the wall time when the request was sent minus the peer's time. */
+    public record Sample(long offsetMillis, boolean verified, ClockJump jump) {}
 
-        public Start(Clock clock, Admission admission) {
-            this.admission = admission;
-            this.clock = clock;
-            startMillis = clock.getWallTimeMillis();
-            revision = clock.getRevision();
+    /** The local time at which a request was sent. */
+    public record Start(MembershipContext context, long startMillis, int revision) {
+        public Start(MembershipContext context) {
+            this(context, context.getWallMillis(), context.clock().getRevision());
         }
 
         /** {@code allAwaited} is false if the request ended before its timeout, with replies outstanding. */
         public ClockComparison compareTimes(PeerSample sample, List<PeerTime> replies, boolean allAwaited) {
+            NetworkClock clock = context.clock();
             long roundTripMillis = clock.getWallTimeMillis() - startMillis;
+            long timeoutMillis =
+                    Request.MAX_TIMEOUT_MILLIS + context.admission().getTimeoutExtensionMillis();
             // After a step, a suspend or a pause it is unknown when the peers read their clocks.
-            boolean comparable = clock.getRevision() == revision
-                    && roundTripMillis <= 2 * (Request.MAX_TIMEOUT_MILLIS + admission.getTimeoutExtensionMillis());
-            List<PeerTime> times = comparable ? replies : List.of();
+            List<PeerTime> times =
+                    clock.getRevision() == revision && roundTripMillis <= 2 * timeoutMillis ? replies : List.of();
             int peerCount = sample.peers().size();
             return new ClockComparison(
-                    times.stream().map(this::getOffsetMillis).toList(),
                     times.stream()
-                            .filter(PeerTime::clockVerified)
-                            .map(this::getOffsetMillis)
+                            .map(time -> new Sample(startMillis - time.wallMillis(), time.clockVerified(), time.jump()))
                             .toList(),
                     peerCount,
-                    sample.includesSelf()
-                            ? OptionalLong.of(clock.getWallTimeMillis() - clock.getSystemTimeMillis())
-                            : OptionalLong.empty(),
+                    sample.includesSelf() ? OptionalLong.of(clock.getCorrectionMillis()) : OptionalLong.empty(),
                     allAwaited ? peerCount - times.size() : 0,
                     roundTripMillis,
-                    times.stream().map(PeerTime::jump).toList());
+                    context.getParameters().maxClockSkewMillis());
         }
+    }
 
-        private long getOffsetMillis(PeerTime time) {
-            return startMillis - time.wallMillis();
-        }
+    /** Returns the comparison with the times that the peers would show without their jumps. No one vouches for those. */
+    public ClockComparison undoJumps() {
+        List<Sample> formerSamples = samples.stream()
+                .map(peer -> new Sample(peer.offsetMillis() + peer.jump().offsetMillis(), false, ClockJump.NONE))
+                .toList();
+        return new ClockComparison(
+                formerSamples, peerCount, ownOffsetMillis, silentCount, roundTripMillis, maxSkewMillis);
     }
 
     /**
@@ -78,26 +72,25 @@ public record ClockComparison(
      * third of it with verified clocks if fewer disagree. A third is more than may be hostile, and an honest peer is verified only
      * by the same rule, so a time spreads only after a majority has shown it.
      */
-    public boolean confirmsAdjustment(long adjustmentMillis, long maxSkewMillis) {
-        if (offsetsMillis.isEmpty()) {
+    public boolean confirmsAdjustment(long adjustmentMillis) {
+        if (samples.isEmpty()) {
             return false;
         }
-        long toleranceMillis = getToleranceMillis(maxSkewMillis);
-        long agreeingCount = countAgreeing(offsetsMillis, adjustmentMillis, toleranceMillis);
+        long toleranceMillis = getToleranceMillis();
+        long agreeingCount = countAgreeing(adjustmentMillis, toleranceMillis);
         return isDecisive(adjustmentMillis, toleranceMillis)
-                || (2 * agreeingCount > peerCount - silentCount && isVouchedFor(adjustmentMillis, maxSkewMillis));
+                || (2 * agreeingCount > peerCount - silentCount && isVouchedFor(adjustmentMillis));
     }
 
     /** Returns whether over a third of the peers have verified clocks within the skew of the wall time plus {@code adjustmentMillis}. */
-    public boolean isVouchedFor(long adjustmentMillis, long maxSkewMillis) {
-        return 3 * countAgreeing(verifiedOffsetsMillis, adjustmentMillis, maxSkewMillis + roundTripMillis) > peerCount;
+    public boolean isVouchedFor(long adjustmentMillis) {
+        Stream<Sample> agreeing = streamAgreeing(adjustmentMillis, maxSkewMillis + roundTripMillis);
+        return 3 * agreeing.filter(Sample::verified).count() > peerCount;
     }
 
     /** Returns whether most replies disagree with the wall time plus {@code adjustmentMillis}. */
-    public boolean disputesAdjustment(long adjustmentMillis, long maxSkewMillis) {
-        return !offsetsMillis.isEmpty()
-                && 2 * countAgreeing(offsetsMillis, adjustmentMillis, getToleranceMillis(maxSkewMillis))
-                        < offsetsMillis.size();
+    public boolean disputesAdjustment(long adjustmentMillis) {
+        return !samples.isEmpty() && 2 * countAgreeing(adjustmentMillis, getToleranceMillis()) < samples.size();
     }
 
     /**
@@ -105,73 +98,72 @@ public record ClockComparison(
      * peers' median. That needs a decisive majority, unless it is within the skew of the system time. A system time that
      * agrees with that median replaces it. Empty if they confirm none.
      */
-    public OptionalLong findAdjustment(long systemAdjustmentMillis, long maxSkewMillis) {
+    public OptionalLong findAdjustment(long systemAdjustmentMillis) {
         for (long adjustmentMillis : List.of(systemAdjustmentMillis, 0L)) {
-            if (confirmsAdjustment(adjustmentMillis, maxSkewMillis)) {
+            if (confirmsAdjustment(adjustmentMillis)) {
                 return OptionalLong.of(adjustmentMillis);
             }
         }
-        if (offsetsMillis.size() < 2) {
+        if (samples.size() < 2) {
             return OptionalLong.empty();
         }
         long adjustmentMillis = -getMedianMillis();
         long errorMillis = Math.abs(adjustmentMillis - systemAdjustmentMillis);
         return isDecisive(adjustmentMillis, maxSkewMillis)
-                        || (errorMillis <= maxSkewMillis && confirmsAdjustment(adjustmentMillis, maxSkewMillis))
+                        || (errorMillis <= maxSkewMillis && confirmsAdjustment(adjustmentMillis))
                 ? OptionalLong.of(errorMillis <= maxSkewMillis / 2 ? systemAdjustmentMillis : adjustmentMillis)
                 : OptionalLong.empty();
     }
 
     /** Returns the median jump by which peers came to the wall time plus {@code adjustmentMillis}, if half of the replies have one. */
-    public ClockJump findSharedJump(long adjustmentMillis, long maxSkewMillis) {
-        List<ClockJump> sharedJumps = IntStream.range(0, jumps.size())
-                .filter(index ->
-                        Math.abs(offsetsMillis.get(index) + adjustmentMillis) <= maxSkewMillis + roundTripMillis)
-                .mapToObj(jumps::get)
+    public ClockJump findSharedJump(long adjustmentMillis) {
+        List<ClockJump> sharedJumps = streamAgreeing(adjustmentMillis, maxSkewMillis + roundTripMillis)
+                .map(Sample::jump)
                 .filter(jump -> !jump.equals(ClockJump.NONE))
                 .toList();
-        if (sharedJumps.isEmpty() || 2 * sharedJumps.size() < jumps.size()) {
+        if (sharedJumps.isEmpty() || 2 * sharedJumps.size() < samples.size()) {
             return ClockJump.NONE;
         }
         return new ClockJump(
-                getMedian(sharedJumps.stream().map(ClockJump::timeMillis).toList()),
-                getMedian(sharedJumps.stream().map(ClockJump::offsetMillis).toList()));
+                getMedian(sharedJumps, ClockJump::timeMillis), getMedian(sharedJumps, ClockJump::offsetMillis));
     }
 
     /** Returns whether every peer has replied or timed out. */
     public boolean isComplete() {
-        return offsetsMillis.size() + silentCount == peerCount;
+        return samples.size() + silentCount == peerCount;
     }
 
     public long getMedianMillis() {
-        return getMedian(offsetsMillis);
+        return getMedian(samples, Sample::offsetMillis);
     }
 
     /** A bare majority of a sample may be a minority of all floodfills, so it counts only against silence. */
     private boolean isDecisive(long adjustmentMillis, long toleranceMillis) {
-        long agreeingCount = countAgreeing(offsetsMillis, adjustmentMillis, toleranceMillis);
-        List<Long> ownOffsetsMillis = ownOffsetMillis.stream().boxed().toList();
-        long ownCount = countAgreeing(ownOffsetsMillis, adjustmentMillis, toleranceMillis);
-        return 2 * (agreeingCount + ownCount) > peerCount + ownOffsetsMillis.size()
-                && 3 * (agreeingCount + ownCount) >= 2 * (peerCount - silentCount + ownCount);
+        long agreeingCount = countAgreeing(adjustmentMillis, toleranceMillis);
+        int ownCount = ownOffsetMillis.isPresent()
+                        && Math.abs(ownOffsetMillis.getAsLong() + adjustmentMillis) <= toleranceMillis
+                ? 1
+                : 0;
+        return 2 * (agreeingCount + ownCount) > peerCount + (ownOffsetMillis.isPresent() ? 1 : 0)
+                && 3 * (agreeingCount + ownCount) >= 2L * (peerCount - silentCount + ownCount);
     }
 
     /** Each clock may be off by half of the skew, and by up to all of it where the peers are too scattered for an exact median. */
-    private long getToleranceMillis(long maxSkewMillis) {
+    private long getToleranceMillis() {
         long medianMillis = getMedianMillis();
-        long deviationMillis = getMedian(offsetsMillis.stream()
-                .map(offset -> Math.abs(offset - medianMillis))
-                .toList());
+        long deviationMillis = getMedian(samples, sample -> Math.abs(sample.offsetMillis() - medianMillis));
         return Math.min(maxSkewMillis, maxSkewMillis / 2 + 2 * deviationMillis) + roundTripMillis;
     }
 
-    private static long countAgreeing(List<Long> offsetsMillis, long adjustmentMillis, long toleranceMillis) {
-        return offsetsMillis.stream()
-                .filter(offset -> Math.abs(offset + adjustmentMillis) <= toleranceMillis)
-                .count();
+    private long countAgreeing(long adjustmentMillis, long toleranceMillis) {
+        return streamAgreeing(adjustmentMillis, toleranceMillis).count();
     }
 
-    private static long getMedian(List<Long> values) {
-        return values.stream().sorted().toList().get(values.size() / 2);
+    private Stream<Sample> streamAgreeing(long adjustmentMillis, long toleranceMillis) {
+        return samples.stream().filter(sample -> Math.abs(sample.offsetMillis() + adjustmentMillis) <= toleranceMillis);
+    }
+
+    private static <T> long getMedian(List<T> items, ToLongFunction<T> toValue) {
+        return items.stream().mapToLong(toValue).sorted().toArray()[items.size() / 2];
     }
 }

@@ -27,11 +27,6 @@ public record PeerTime(long wallMillis, boolean clockVerified, ClockJump jump) {
                         : new ClockJump(Member.readTime(reader), Member.readTime(reader)));
     }
 
-    /** Returns the time that the clock would show without its jump. No one vouches for that. */
-    public PeerTime toFormerTime() {
-        return new PeerTime(wallMillis - jump.offsetMillis(), false, ClockJump.NONE);
-    }
-
     public ByteWriter write(ByteWriter writer) {
         boolean hasJump = !jump.equals(ClockJump.NONE);
         writer.writeLong(wallMillis).writeU8((clockVerified ? VERIFIED_FLAG : 0) | (hasJump ? JUMP_FLAG : 0));
