@@ -82,7 +82,6 @@ public final class NetdbCommand {
     public static void main(String[] arguments) {
         // Digits, letter case and encoding of the output must not depend on the host's locale.
         Locale.setDefault(Locale.ROOT);
-        CompilerPriority.scheduleLowering();
         System.exit(createCommandLine(arguments)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
