@@ -30,6 +30,11 @@ record ClientContext(
         return environment.clock().getMonotonicMillis();
     }
 
+    /** Returns the running time from which the timeout of a new call counts, so that it also ends in time on a saturated host (R6). */
+    long getCallStartMillis() {
+        return environment.clock().getRunningMillis() - environment.scheduler().estimateCallDelayMillis();
+    }
+
     Cancellable schedule(long delayMillis, Runnable task) {
         return environment.scheduler().schedule(Math.max(0, delayMillis), task);
     }

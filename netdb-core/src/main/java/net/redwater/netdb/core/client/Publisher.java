@@ -210,7 +210,7 @@ public final class Publisher {
         private final PublishObserver observer;
 
         /** In running time. The timeout includes the lookup and every wait. */
-        private final long callMillis = context.environment().clock().getRunningMillis();
+        private final long callMillis = context.getCallStartMillis();
 
         private boolean conditional;
         private byte[] encodedBody = new byte[0];

@@ -60,7 +60,9 @@ final class SampleOperation implements AttemptScheduler.Operation {
     }
 
     Cancellable start() {
-        scheduler.start(context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
+        scheduler.start(context.getMonotonicMillis()
+                + AttemptScheduler.OPERATION_TIMEOUT_MILLIS
+                - context.environment().scheduler().estimateCallDelayMillis());
         return this::stop;
     }
 

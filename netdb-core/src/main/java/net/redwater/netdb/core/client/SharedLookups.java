@@ -48,7 +48,7 @@ final class SharedLookups {
             lookups.add(new SharedLookup(target, lookups));
         }
         SharedLookup lookup = lookups.get(lookups.size() - 1);
-        Call call = new Call(callback, getRunningMillis());
+        Call call = new Call(callback, context.getCallStartMillis());
         lookup.addCall(call);
         return () -> lookup.removeCall(call);
     }

@@ -227,6 +227,11 @@ public final class NetworkClock implements Clock, Scheduler {
         return hostScheduler.getLagMillis();
     }
 
+    @Override
+    public long estimateCallDelayMillis() {
+        return hostScheduler.estimateCallDelayMillis();
+    }
+
     private final class Timer implements Cancellable, Runnable {
         private final long deadlineMillis;
         private final Runnable task;

@@ -15,6 +15,11 @@ public interface Scheduler {
         return 0;
     }
 
+    /** Returns how much the host's queues and pauses may add to the duration of a call that starts now. */
+    default long estimateCallDelayMillis() {
+        return 0;
+    }
+
     /** Returns the queueing delay to expect in a round trip over {@code linkCount} links, if peers lag as this thread does. */
     default long estimateQueueingMillis(int linkCount) {
         return 2L * linkCount * Math.min(getLagMillis(), MAX_QUEUEING_LAG_MILLIS);

@@ -76,6 +76,24 @@ class SharedLookupTest {
     }
 
     @Test
+    void callDelayOfTheHostCountsTowardTheTimeoutsOfLookupsAndPublishes() {
+        fixture.network.getScheduler().setCallDelayMillis(1200);
+        holdQueries();
+        fixture.getClosest().forEach(router -> router.handlerOverrides.put(RequestType.STORE, heldQueries::add));
+
+        startLookup();
+        fixture.advanceTime(8099);
+        assertThat(results).isEmpty();
+        fixture.advanceTime(1);
+        assertThat(results).hasSize(1);
+
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+        assertThat(fixture.publish(1).getServedRecord()).isNull();
+        assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                .isEqualTo(8100);
+    }
+
+    @Test
     void cancelledCallDoesNotEndTheOthersOfItsOperation() {
         fixture.publish(1);
         List<Cancellable> calls = Stream.generate(this::startLookup).limit(5).toList();

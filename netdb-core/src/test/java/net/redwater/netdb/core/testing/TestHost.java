@@ -98,6 +98,11 @@ public final class TestHost {
             public long getLagMillis() {
                 return scheduler.getLagMillis();
             }
+
+            @Override
+            public long estimateCallDelayMillis() {
+                return scheduler.estimateCallDelayMillis();
+            }
         };
         Transport transport = (destination, datagram) -> network.sendDatagram(endpoint, destination, datagram);
         return new Environment(clock, processScheduler, random, network.getCrypto(), transport, storage, new Metrics());

@@ -18,6 +18,7 @@ public final class VirtualScheduler implements Scheduler, Clock {
     private final TreeMap<Timer, Runnable> tasks =
             new TreeMap<>(Comparator.comparingLong(Timer::timeMillis).thenComparingLong(Timer::sequenceNumber));
     private long lagMillis;
+    private long callDelayMillis;
     private long nowMillis;
     private long nextSequenceNumber;
 
@@ -38,7 +39,6 @@ public final class VirtualScheduler implements Scheduler, Clock {
         return () -> tasks.remove(timer);
     }
 
-    /** Returns how many tasks have neither run nor been cancelled. */
     @Override
     public long getLagMillis() {
         return lagMillis;
@@ -49,6 +49,17 @@ public final class VirtualScheduler implements Scheduler, Clock {
         this.lagMillis = lagMillis;
     }
 
+    @Override
+    public long estimateCallDelayMillis() {
+        return callDelayMillis;
+    }
+
+    /** Sets the call delay that is reported. Timers still run on time. */
+    public void setCallDelayMillis(long callDelayMillis) {
+        this.callDelayMillis = callDelayMillis;
+    }
+
+    /** Returns how many tasks have neither run nor been cancelled. */
     public int getPendingTaskCount() {
         return tasks.size();
     }

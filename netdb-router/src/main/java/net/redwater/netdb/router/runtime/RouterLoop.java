@@ -17,6 +17,7 @@ public final class RouterLoop implements Executor {
     private final Consumer<Throwable> errorHandler;
     private final boolean useEpoll;
     private final TimerQueue timers;
+    private final LoopDelayEstimator delayEstimator = new LoopDelayEstimator(SystemClock.INSTANCE.getMonotonicMillis());
     private final RandomGenerator random = new BufferedRandom(createDrbg());
     private final CryptoSuite crypto = new StandardCryptoSuite();
 
@@ -24,7 +25,7 @@ public final class RouterLoop implements Executor {
         this.eventLoop = eventLoop;
         this.errorHandler = errorHandler;
         this.useEpoll = useEpoll;
-        this.timers = new TimerQueue(eventLoop, this::runTask);
+        this.timers = new TimerQueue(eventLoop, this::runTask, delayEstimator);
     }
 
     /** Returns this loop's cryptography, which only its thread may use. */
@@ -55,7 +56,15 @@ public final class RouterLoop implements Executor {
     /** Queues {@code task} for this loop's thread. Callable from any thread. */
     @Override
     public void execute(Runnable task) {
-        eventLoop.execute(() -> runTask(task));
+        long dueMillis = SystemClock.INSTANCE.getMonotonicMillis();
+        eventLoop.execute(() -> {
+            delayEstimator.recordTaskStart(dueMillis, SystemClock.INSTANCE.getMonotonicMillis());
+            runTask(task);
+        });
+    }
+
+    long estimateCallDelayMillis() {
+        return delayEstimator.estimateCallDelayMillis();
     }
 
     private void runTask(Runnable task) {

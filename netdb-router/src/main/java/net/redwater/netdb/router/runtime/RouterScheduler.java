@@ -27,6 +27,11 @@ public final class RouterScheduler implements Scheduler, Executor, AutoCloseable
         return timers.getLagMillis();
     }
 
+    @Override
+    public long estimateCallDelayMillis() {
+        return loop.estimateCallDelayMillis();
+    }
+
     /** Queues {@code task} from any thread. It is discarded if the router or its loop stops first. */
     @Override
     public void execute(Runnable task) {

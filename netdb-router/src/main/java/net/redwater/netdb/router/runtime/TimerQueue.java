@@ -21,13 +21,15 @@ final class TimerQueue {
 
     private final EventLoop eventLoop;
     private final Consumer<Runnable> taskRunner;
+    private final LoopDelayEstimator delayEstimator;
     private final Map<Long, Bucket> bucketsByDeadline = new HashMap<>();
     private long lagMillis;
 
     /** {@code taskRunner} runs a task and handles its exceptions, so that one cannot drop the rest of a bucket. */
-    TimerQueue(EventLoop eventLoop, Consumer<Runnable> taskRunner) {
+    TimerQueue(EventLoop eventLoop, Consumer<Runnable> taskRunner, LoopDelayEstimator delayEstimator) {
         this.eventLoop = eventLoop;
         this.taskRunner = taskRunner;
+        this.delayEstimator = delayEstimator;
     }
 
     /** Returns how late the most recent timers ran. */
@@ -62,7 +64,9 @@ final class TimerQueue {
         private void runTimers() {
             // Removed first: a task that reschedules itself without delay must not starve the sockets.
             bucketsByDeadline.remove(deadlineMillis);
-            lagMillis = SystemClock.INSTANCE.getMonotonicMillis() - deadlineMillis;
+            long nowMillis = SystemClock.INSTANCE.getMonotonicMillis();
+            lagMillis = nowMillis - deadlineMillis;
+            delayEstimator.recordTaskStart(deadlineMillis, nowMillis);
             while (sentinel.isLinked()) {
                 Timer timer = sentinel.next;
                 timer.unlink();

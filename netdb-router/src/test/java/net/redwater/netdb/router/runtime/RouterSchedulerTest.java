@@ -77,6 +77,19 @@ class RouterSchedulerTest {
     }
 
     @Test
+    void callDelayIncludesTheWaitOfTheCurrentTask() throws InterruptedException {
+        CompletableFuture<Void> blockingTaskEnd = new CompletableFuture<>();
+        scheduler.execute(blockingTaskEnd::join);
+        CompletableFuture<Long> delayMillis =
+                CompletableFuture.supplyAsync(scheduler::estimateCallDelayMillis, scheduler);
+
+        Thread.sleep(50);
+        blockingTaskEnd.complete(null);
+
+        assertThat(delayMillis.join()).isGreaterThanOrEqualTo(50);
+    }
+
+    @Test
     void refusesTimerFromAnotherThread() {
         assertThatThrownBy(() -> scheduleEvent(1, "timer")).isInstanceOf(IllegalStateException.class);
     }

@@ -33,6 +33,11 @@ public interface RouterHost {
     /** Returns how late timers have recently run. */
     long getLagMillis();
 
+    /** Returns how much the host's queues and pauses may add to the duration of a call that starts now. */
+    default long estimateCallDelayMillis() {
+        return 0;
+    }
+
     RandomGenerator getRandom();
 
     CryptoSuite getCrypto();

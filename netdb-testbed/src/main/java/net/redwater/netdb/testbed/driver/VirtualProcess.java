@@ -51,6 +51,11 @@ public final class VirtualProcess implements Clock, Scheduler {
         return host.getLagMillis();
     }
 
+    @Override
+    public long estimateCallDelayMillis() {
+        return host.estimateCallDelayMillis();
+    }
+
     /** Returns {@code disk} with callbacks that wait while the process is paused, and never run after it is killed. */
     Storage mountDisk(Storage disk) {
         return new ForwardingStorage(disk) {

@@ -66,6 +66,11 @@ final class SocketRouterHost implements RouterHost {
     }
 
     @Override
+    public long estimateCallDelayMillis() {
+        return scheduler.estimateCallDelayMillis();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return loop.getRandom();
     }
