@@ -96,9 +96,13 @@ final class AttestationCollector {
         callback.accept(attestations);
     }
 
-    /** An attestation that does not count (R7) must not displace another, nor one whose time a client may not share. */
+    /**
+     * An attestation that does not count (R7) must not displace another, nor one whose time a client may not share. Right clocks
+     * are within half the skew of the median, but two of them, such as a replica's and this proxy's, may differ by all of it.
+     */
     private Set<Contact> getFirmSigners() {
-        long nowMillis = context.environment().clock().getWallTimeMillis();
+        long nowMillis = context.environment().clock().getWallTimeMillis()
+                + context.membership().getMedianClockLeadMillis();
         long skewMillis = context.network().parameters().maxClockSkewMillis() / 2;
         return attestations.entrySet().stream()
                 .filter(entry -> entry.getValue()

@@ -224,6 +224,11 @@ public final class Membership implements MembershipView, RequestHandler {
         return context.getSlotClockMillis();
     }
 
+    @Override
+    public long getMedianClockLeadMillis() {
+        return getMedianTimeMillis() - context.getWallMillis();
+    }
+
     /** Returns the state in {@link #getStatus()} without the cost of the other fields. */
     public FloodfillState getState() {
         if (!enrollment.isOptedIn()) {

@@ -81,6 +81,11 @@ public interface MembershipView {
         return null;
     }
 
+    /** Returns by how much the median of the floodfills' clocks is ahead of the wall time, or 0 if that is unknown or beyond the skew. */
+    default long getMedianClockLeadMillis() {
+        return 0;
+    }
+
     /** Hints that another floodfill has a newer table, which may cause an early poll. */
     default void checkForChanges() {}
 

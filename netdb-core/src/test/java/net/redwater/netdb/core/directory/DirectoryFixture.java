@@ -236,6 +236,11 @@ final class DirectoryFixture {
             return tableState;
         }
 
+        @Override
+        public long getMedianClockLeadMillis() {
+            return getWallMillis() - host.getEnvironment().clock().getWallTimeMillis();
+        }
+
         void setIsolated(boolean nowIsolated) {
             isolated = nowIsolated;
             listener.run();

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.RequestType;
@@ -112,6 +113,22 @@ class ProxiedLookupTest extends ProxyTestBase {
 
         assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
                 .isLessThan(2000);
+    }
+
+    @Test
+    void clocksOnOppositeSidesOfTheMedianCauseNoSecondRoundThatAwaitsASilentReplica() {
+        long offsetMillis = TestRecords.PARAMETERS.maxClockSkewMillis() / 3;
+        proxies.get(0).host.setClockOffsetMillis(offsetMillis);
+        replicas.forEach(replica -> replica.host.setClockOffsetMillis(-offsetMillis));
+        overrideHandlers(fixture.getClosest().subList(0, 1), RequestType.ATTEST, request -> {});
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+
+        Response response = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+
+        assertThat(ProxyAnswer.decode(response.replies().get(0).attachment()).attestations())
+                .hasSizeBetween(5, 7);
+        assertThat(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                .isLessThan(500);
     }
 
     @Test
