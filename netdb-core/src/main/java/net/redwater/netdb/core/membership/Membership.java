@@ -152,11 +152,6 @@ public final class Membership implements MembershipView, RequestHandler {
         reconcileState();
     }
 
-    /** Hints that this router may be cut off. It causes direct traffic, so no lookup's outcome may trigger it (R12). */
-    public void checkConnectivity() {
-        refresher.checkConnectivity();
-    }
-
     /**
      * Returns the endpoint to which a last relay may forward a query: that of the floodfill at {@code position} in the newest write
      * table that has one. If none has, the tunnel's origin may have learned of a listing first, so a poll prepares for its retry.

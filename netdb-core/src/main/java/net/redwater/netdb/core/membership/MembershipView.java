@@ -86,7 +86,7 @@ public interface MembershipView {
         return 0;
     }
 
-    /** Hints that another floodfill has a newer table, which may cause an early poll. */
+    /** Hints at a newer table or an isolation. It causes direct traffic, so no lookup's outcome may trigger it (R12). */
     default void checkForChanges() {}
 
     /** Returns the hot keys on which the latest poll's floodfills agreed. No lookup of this router affects them (R12). */

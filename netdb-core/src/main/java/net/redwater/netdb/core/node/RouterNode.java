@@ -122,8 +122,7 @@ public final class RouterNode {
                 loadControl,
                 destinations,
                 clientFactory.createDirectPublisher(directChannel, interceptors::interceptOwnPublish));
-        tunnelManager = new TunnelManager(
-                environment, parameters, identity, presence, exchange, membership, membership::checkConnectivity);
+        tunnelManager = new TunnelManager(environment, parameters, identity, presence, exchange, membership);
         malformedDatagramCounter = environment
                 .metrics()
                 .getCounter("malformed_datagrams", "Datagrams dropped because they did not parse.");

@@ -63,7 +63,6 @@ final class FloodfillSurvey {
     private final MembershipView membership;
     private final Channel channel;
     private final Admission admission;
-    private final Runnable outageListener;
 
     /** Its time is {@link #roundCount}. */
     private final LeakyBucket recentSurveys = new LeakyBucket(1.0 / ROUNDS_PER_SURVEY, 0);
@@ -82,20 +81,17 @@ final class FloodfillSurvey {
     private boolean pingScheduled;
     private boolean surveying;
 
-    /** {@code outageListener} runs after each survey that {@link #hasFoundOutage finds an outage}. */
     FloodfillSurvey(
             Environment environment,
             RecordKey ownKey,
             MembershipView membership,
             Channel channel,
-            Admission admission,
-            Runnable outageListener) {
+            Admission admission) {
         this.admission = admission;
         this.environment = environment;
         this.ownKey = ownKey;
         this.membership = membership;
         this.channel = channel;
-        this.outageListener = outageListener;
     }
 
     void start() {
@@ -203,7 +199,7 @@ final class FloodfillSurvey {
             quietUntilRound = roundCount + (hasFoundOutage() == outageAtLastSurvey ? QUIET_ROUND_COUNT : 0);
             outageAtLastSurvey = hasFoundOutage();
             if (hasFoundOutage()) {
-                outageListener.run();
+                membership.checkForChanges();
             }
         });
     }

@@ -20,21 +20,18 @@ public final class TunnelManager {
     private final FloodfillSurvey survey;
     private final RelayService relayService;
 
-    /** {@code connectivityCheck} runs when many floodfills are silent, so that this router may be cut off. */
     public TunnelManager(
             Environment environment,
             NetworkParameters parameters,
             RouterIdentity identity,
             RelaySource relaySource,
             Exchange exchange,
-            MembershipView membership,
-            Runnable connectivityCheck) {
+            MembershipView membership) {
         LoadControl loadControl = exchange.getLoadControl();
         LinkTable links = new LinkTable(environment, loadControl);
         RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
         FirstHopSet firstHops = new FirstHopSet(environment, selector, membership);
-        survey = new FloodfillSurvey(
-                environment, identity.key(), membership, exchange.getDirectChannel(), loadControl, connectivityCheck);
+        survey = new FloodfillSurvey(environment, identity.key(), membership, exchange.getDirectChannel(), loadControl);
         context = new OriginContext(
                 environment,
                 parameters,

@@ -76,13 +76,7 @@ final class TunnelTestNetwork implements ReadyMembership {
             });
             exchange.registerHandler(RequestType.RELAY_PING, request -> request.reply(new byte[0], null));
             manager = new TunnelManager(
-                    environment,
-                    PARAMETERS,
-                    identity,
-                    () -> relaySample,
-                    exchange,
-                    TunnelTestNetwork.this,
-                    () -> connectivityCheckCount++);
+                    environment, PARAMETERS, identity, () -> relaySample, exchange, TunnelTestNetwork.this);
             manager.start();
             host.setReceiver((source, datagram) -> {
                 try {
@@ -103,6 +97,11 @@ final class TunnelTestNetwork implements ReadyMembership {
         addRelays(relayCount);
         // For this long, a floodfill may drop relayed queries as older than its start.
         scheduler.advanceTime(3000);
+    }
+
+    @Override
+    public void checkForChanges() {
+        connectivityCheckCount++;
     }
 
     void addRelays(int relayCount) {

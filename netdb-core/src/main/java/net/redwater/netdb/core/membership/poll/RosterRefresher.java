@@ -32,7 +32,7 @@ public final class RosterRefresher {
     private static final int MAX_STALE_POLL_REPETITION_COUNT = 2;
     private static final long INITIAL_RETRY_MILLIS = 100;
     private static final long MAX_RETRY_MILLIS = 4000;
-    private static final long MIN_CHECK_INTERVAL_MILLIS = 5000;
+
     private static final long MIN_EARLY_POLL_INTERVAL_MILLIS = 3000;
     private static final long SILENT_PEER_INTERVAL_MILLIS = 500;
     private static final long SEED_INTERVAL_MILLIS = 2000;
@@ -62,7 +62,7 @@ public final class RosterRefresher {
     private Cancellable timer = Cancellable.NONE;
     private int failureCount;
     private boolean latestPollFailed;
-    private long nextCheckMillis = Long.MIN_VALUE;
+
     private long nextEarlyPollMillis = Long.MIN_VALUE;
 
     public RosterRefresher(
@@ -103,19 +103,9 @@ public final class RosterRefresher {
         }
     }
 
-    /** Polls ahead of time to find out whether this router is isolated, if the redundancy budget allows it (O1). */
-    public void checkConnectivity() {
-        if (poll == null
-                && state == State.CONNECTED
-                && context.getMonotonicMillis() >= nextCheckMillis
-                && context.budget().tryAcquire(2 * WIDE_PEER_COUNT)) {
-            pollWidely();
-        }
-    }
-
     /**
-     * Polls ahead of time because another router knows of a change, if the redundancy budget allows it (O1). That router's
-     * operation waits for the result, and a narrow poll takes a timeout if one peer is silent.
+     * Polls ahead of time if the redundancy budget allows it (O1). An
+     * operation may wait for the result, and a narrow poll takes a timeout if one peer is silent.
      */
     public void checkForChanges() {
         if (poll == null
@@ -171,7 +161,6 @@ public final class RosterRefresher {
      * polls end within a round trip, so such a poll is repeated. The limit keeps liars from blocking a network's restart.
      */
     private void pollWidely(int repetitionCount) {
-        nextCheckMillis = context.getMonotonicMillis() + MIN_CHECK_INTERVAL_MILLIS;
         startPoll(
                 PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
                 RosterPoll.Requirement.MAJORITY_OR_FRESH,
