@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.resilience;
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -71,6 +72,27 @@ class NetworkSuspendTest {
 
         assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
         assertFoundWithinTwoMinutes();
+    }
+
+    /** A poll that was in flight at the suspend ends the isolation, but its table is as old as the suspend is long. */
+    @Test
+    void readerThatWasSuspendedWhileIsolatedPollsAgainAtOnce() {
+        host.publish(service, body);
+        network.partitionRouters(network.getRouters().subList(8, 12));
+        List<SimulatedRouter> floodfills = network.getRouters().subList(0, 8);
+        floodfills.forEach(floodfill -> floodfill.setPaused(true));
+        network.advanceTime(40_000);
+        floodfills.forEach(floodfill -> floodfill.setPaused(false));
+        network.advanceTime(900);
+        reader.setSystemSuspended(true);
+        network.removePartitions();
+        network.advanceTime(80_000);
+
+        reader.setSystemSuspended(false);
+        assertThat(reader.getNode().getClock().isVerified()).isFalse();
+        network.advanceTime(3000);
+
+        assertThat(reader.getNode().getMembership().isReady()).isTrue();
     }
 
     private void suspendNetwork(long suspendMinutes) {

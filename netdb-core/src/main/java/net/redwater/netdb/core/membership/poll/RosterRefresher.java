@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership.poll;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
@@ -283,18 +284,20 @@ public final class RosterRefresher {
     }
 
     private long generateIntervalMillis(RosterPoll.Result result, boolean reconnected) {
-        if (reconnected) {
-            // The floodfills of this router's side can still be removed for their silence, after the poll that ends it.
-            return context.environment()
-                    .random()
-                    .nextLong(SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS, SlotSchedule.SLOT_MILLIS);
-        }
+        RandomGenerator random = context.environment().random();
         // The first interval has a wider range, so that routers that start together do not poll together.
         long minMillis =
                 local.getOrigin() == LocalRoster.Origin.POLL ? MIN_INTERVAL_MILLIS : MembershipContext.TIMEOUT_MILLIS;
-        return result.startMonotonicMillis()
-                + context.environment().random().nextLong(minMillis, MAX_INTERVAL_MILLIS)
+        long intervalMillis = result.startMonotonicMillis()
+                + random.nextLong(minMillis, MAX_INTERVAL_MILLIS)
                 - context.admission().getTimeoutExtensionMillis()
                 - context.getMonotonicMillis();
+        if (!reconnected) {
+            return intervalMillis;
+        }
+        // The floodfills of this router's side can still be removed for their silence, after the poll that ends it.
+        return Math.min(
+                intervalMillis,
+                random.nextLong(SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS, SlotSchedule.SLOT_MILLIS));
     }
 }
