@@ -27,7 +27,7 @@ final class FreshnessChecker {
     /** Returns the save that {@code lookup} had to return or exceed, or null if the key had no live record. If {@code
      * overloaded}, its result is a BUSY that overload excuses. */
     @Nullable
-    Operation checkLookup(Operation lookup, KeyHistory key, boolean overloaded, boolean acceptedVersionLost) {
+    Operation checkLookup(Operation lookup, KeyHistory key, boolean overloaded, boolean requiredVersionLost) {
         checkConfirmedRead(lookup, key);
         Operation save =
                 key.retainIfLive(key.findNewestServedVersion(lookup.startMicros() - allowanceMicros), lookup, truth);
@@ -46,7 +46,7 @@ final class FreshnessChecker {
             checkLiveKeyLookup(lookup, requiredSave, true);
             return save;
         }
-        if (!excused && !(acceptedVersionLost && save != null)) {
+        if (!excused && !(requiredVersionLost && save != null)) {
             availability.checkLookup(lookup, key, save);
         }
         if (!truth.isConnected(lookup)) {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.stream.Stream;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
@@ -101,12 +102,22 @@ public final class HistoryChecker {
         integrity.checkLookup(lookup, key);
         answers.checkLookup(lookup, key);
         boolean overloaded = overload.excusesLookup(lookup, () -> key.getReplicaSets(lookup));
-        // Promise 2 forbids any answer to a reader that has seen a version which the replicas have lost since.
-        boolean acceptedVersionLost = lookup.outcome() == Outcome.UNAVAILABLE
-                && integrity
-                        .streamAcceptedPublishes(lookup, key)
+        boolean requiredVersionLost = lookup.outcome() == Outcome.UNAVAILABLE
+                && streamRequiredVersions(lookup, key, integrity)
                         .anyMatch(publish -> answers.isSaveLost(lookup, publish, key));
-        statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded, acceptedVersionLost));
+        statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded, requiredVersionLost));
+    }
+
+    /**
+     * Returns the versions whose loss leaves {@code lookup} no answer. Promise 2 forbids any that is older than one that the reader has
+     * seen, and the predecessor of the newest save may have expired by the reader's clock alone.
+     */
+    private Stream<Operation> streamRequiredVersions(Operation lookup, KeyHistory key, IntegrityChecker integrity) {
+        boolean isExpiryAmbiguous =
+                key.streamSaves().anyMatch(save -> truth.getClockBounds().isExpiryAmbiguous(lookup, save));
+        return Stream.concat(
+                integrity.streamAcceptedPublishes(lookup, key),
+                Stream.ofNullable(isExpiryAmbiguous ? key.findNewestSave(lookup.startMicros()) : null));
     }
 
     private void checkPublish(Operation publish, AnswerChecker answers, OverloadModel overload) {

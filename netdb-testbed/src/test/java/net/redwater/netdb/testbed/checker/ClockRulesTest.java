@@ -25,6 +25,25 @@ class ClockRulesTest {
 
     private final SyntheticRun run = new SyntheticRun();
 
+    /** The first record expires at 661 s. A reader that is 50 s ahead cannot deny it, and would find the second if that had survived. */
+    @ParameterizedTest
+    @CsvSource({"8, 50, 0", "8, 0, 1", "2, 50, 1"})
+    void lostSaveExcusesAFailureOnlyIfItsPredecessorHasExpiredByTheReadersClockAlone(
+            int erasedCount, int readerOffsetSeconds, int violationCount) {
+        run.addSave(1, true);
+        run.addSave(600, true);
+        run.addFault(
+                FaultInterval.Kind.DISK_LOSS,
+                605,
+                606,
+                IntStream.range(8, 8 + erasedCount).toArray());
+        run.setReaderClockOffset(readerOffsetSeconds);
+        run.addLookup(630, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY) + run.countFindings(FindingKind.PROMISE_1))
+                .isEqualTo(violationCount);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "12, 900, 20, 100, 0",
