@@ -105,7 +105,7 @@ public final class ClientFactory {
                 validator,
                 tunnels,
                 admission,
-                attemptQueue.createLane(isDeferrable),
+                attemptQueue.createLane(isDeferrable, workBudget::isFirstPublish),
                 new HedgeBudget(environment.clock()),
                 workBudget,
                 new HotKeys(environment),

@@ -47,6 +47,10 @@ final class WorkBudget {
         return isPublishDue() && clock.getMonotonicMillis() < lapseAtMillis;
     }
 
+    boolean isFirstPublish() {
+        return offers.isEmpty();
+    }
+
     int getMaxBits(RoutingKey routingKey) {
         Offer offer = offers.get(routingKey);
         return offer == null || clock.getMonotonicMillis() >= offer.dueAtMillis

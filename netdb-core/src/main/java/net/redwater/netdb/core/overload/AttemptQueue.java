@@ -69,8 +69,8 @@ public final class AttemptQueue {
     }
 
     /** While {@code isDeferrable}, the identity's calls also wait for the {@link PublishPacer}. */
-    public Lane createLane(BooleanSupplier isDeferrable) {
-        return new Lane(isDeferrable);
+    public Lane createLane(BooleanSupplier isDeferrable, BooleanSupplier isFirstPublish) {
+        return new Lane(isDeferrable, isFirstPublish);
     }
 
     /** The window and the waiting operations of one identity. */
@@ -80,12 +80,14 @@ public final class AttemptQueue {
         private final NavigableSet<Ticket> newestFirst = new TreeSet<>(NEWEST_FIRST);
 
         private final BooleanSupplier isDeferrable;
+        private final BooleanSupplier isFirstPublish;
 
         /** Until then the pacer has admitted this identity, so that a publish that has built its tunnel continues. */
         private long admittedUntilMillis = Long.MIN_VALUE;
 
-        private Lane(BooleanSupplier isDeferrable) {
+        private Lane(BooleanSupplier isDeferrable, BooleanSupplier isFirstPublish) {
             this.isDeferrable = isDeferrable;
+            this.isFirstPublish = isFirstPublish;
         }
 
         public Ticket createTicket() {
@@ -118,7 +120,9 @@ public final class AttemptQueue {
             }
             // Without congestion the router's window is not enforced, so identities that cannot send block no others.
             long windowMillis = routerWindow.isOpen() ? nowMillis : routerWindow.getCongestionEndMillis();
-            return Math.max(windowMillis, needsPacer(nowMillis) ? pacer.getStartMillis(nowMillis) : nowMillis);
+            return Math.max(
+                    windowMillis,
+                    needsPacer(nowMillis) ? pacer.getStartMillis(nowMillis, isFirstPublish.getAsBoolean()) : nowMillis);
         }
 
         private boolean mayAcquirePermit() {

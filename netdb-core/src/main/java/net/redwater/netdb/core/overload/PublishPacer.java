@@ -2,6 +2,7 @@ package net.redwater.netdb.core.overload;
 
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Scheduler;
 
 /**
  * Defers a router's first and early publishes while it has a standing queue (O2). Each costs about four lookups, and all of that is
@@ -14,6 +15,10 @@ final class PublishPacer {
     private static final long INITIAL_DELAY_MILLIS = 200;
     private static final long MAX_DELAY_MILLIS = 3200;
 
+    /** The lag that would be a standing queue if it persisted. */
+    private static final long MAX_FIRST_PUBLISH_LAG_MILLIS = 7;
+
+    private final Scheduler scheduler;
     private final Admission admission;
 
     /** Routers that share a processor see a gap in its queue at the same time, and must not all use it. */
@@ -24,17 +29,22 @@ final class PublishPacer {
 
     PublishPacer(Environment environment, Admission admission) {
         this.admission = admission;
+        scheduler = environment.scheduler();
         backoff = new Backoff(environment.random(), INITIAL_DELAY_MILLIS, MAX_DELAY_MILLIS);
     }
 
-    /** Returns {@code nowMillis} if a publish may start, and otherwise the time at which to ask again. */
-    long getStartMillis(long nowMillis) {
+    /**
+     * Returns {@code nowMillis} if a publish may start, and otherwise the time at which to ask again. First publishes all come at
+     * once after a restart and would fill every gap in the queue, so one late timer defers them (journal/cold-start.md).
+     */
+    long getStartMillis(long nowMillis, boolean isFirstPublish) {
         if (nowMillis >= retryMillis + MAX_DELAY_MILLIS) {
             backoff.reset();
         }
         if (nowMillis >= retryMillis
                 && nowMillis < startMillis + MAX_START_INTERVAL_MILLIS
-                && admission.hasStandingQueue()) {
+                && (admission.hasStandingQueue()
+                        || (isFirstPublish && scheduler.getLagMillis() >= MAX_FIRST_PUBLISH_LAG_MILLIS))) {
             retryMillis = nowMillis + backoff.generateDelayMillis();
         }
         return Math.max(nowMillis, retryMillis);

@@ -27,7 +27,7 @@ class AttemptQueueTest {
             return pressure;
         }
     });
-    private final AttemptQueue.Lane lane = queue.createLane(() -> false);
+    private final AttemptQueue.Lane lane = queue.createLane(() -> false, () -> false);
 
     /** The tickets that hold a permit, in the order in which they got it. */
     private final List<AttemptQueue.Ticket> started = new ArrayList<>();
@@ -42,6 +42,21 @@ class AttemptQueueTest {
         }
 
         assertThat(counts).containsExactly(8, 16, 32, 64);
+    }
+
+    @Test
+    void lateTimerDefersFirstPublishesButNoUpdates() {
+        network.getScheduler().setLagMillis(20);
+        AttemptQueue.Ticket exempt = submitTicket(queue.createLane(() -> true, () -> true), AttemptQueue.Rank.PUBLISH);
+        AttemptQueue.Ticket update = submitTicket(queue.createLane(() -> true, () -> false), AttemptQueue.Rank.PUBLISH);
+        AttemptQueue.Ticket first = submitTicket(queue.createLane(() -> true, () -> true), AttemptQueue.Rank.PUBLISH);
+        network.getScheduler().advanceTime(1000);
+        assertThat(started).containsExactly(exempt, update);
+
+        network.getScheduler().setLagMillis(0);
+        network.getScheduler().advanceTime(2000);
+
+        assertThat(started).containsExactly(exempt, update, first);
     }
 
     @Test
@@ -118,7 +133,7 @@ class AttemptQueueTest {
         completeRoundTrip(ticket -> ticket.recordRefusal(0));
         started.clear();
 
-        AttemptQueue.Lane otherLane = queue.createLane(() -> false);
+        AttemptQueue.Lane otherLane = queue.createLane(() -> false, () -> false);
         submitTickets(otherLane, CongestionWindow.INITIAL_SIZE);
 
         assertThat(started).hasSize(CongestionWindow.INITIAL_SIZE);
@@ -131,8 +146,9 @@ class AttemptQueueTest {
         pressure = 1;
         IntStream.range(0, 4).forEach(round -> completeRoundTrip(AttemptQueue.Ticket::recordResponse));
         assertThat(started).hasSize(CongestionWindow.MIN_SIZE);
-        AttemptQueue.Ticket lookup = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.LOOKUP);
-        AttemptQueue.Ticket renewal = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.RENEWAL);
+        AttemptQueue.Ticket lookup = submitTicket(queue.createLane(() -> false, () -> false), AttemptQueue.Rank.LOOKUP);
+        AttemptQueue.Ticket renewal =
+                submitTicket(queue.createLane(() -> false, () -> false), AttemptQueue.Rank.RENEWAL);
 
         started.remove(0).release();
         started.remove(0).release();
@@ -158,7 +174,7 @@ class AttemptQueueTest {
         submitTickets(lane, 100);
         pressure = 1;
         completeRoundTrip(AttemptQueue.Ticket::recordResponse);
-        AttemptQueue.Ticket other = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.LOOKUP);
+        AttemptQueue.Ticket other = submitTicket(queue.createLane(() -> false, () -> false), AttemptQueue.Rank.LOOKUP);
         assertThat(started).doesNotContain(other);
 
         network.getScheduler().advanceTime(CongestionWindow.CONGESTION_MILLIS);
@@ -192,9 +208,10 @@ class AttemptQueueTest {
     @Test
     void deferrablePublishesWaitForTheEndOfPressureButOtherCallsDoNot() {
         pressure = 1;
-        AttemptQueue.Ticket first = submitTicket(queue.createLane(() -> true), AttemptQueue.Rank.PUBLISH);
-        AttemptQueue.Ticket second = submitTicket(queue.createLane(() -> true), AttemptQueue.Rank.PUBLISH);
-        AttemptQueue.Ticket renewal = submitTicket(queue.createLane(() -> false), AttemptQueue.Rank.RENEWAL);
+        AttemptQueue.Ticket first = submitTicket(queue.createLane(() -> true, () -> false), AttemptQueue.Rank.PUBLISH);
+        AttemptQueue.Ticket second = submitTicket(queue.createLane(() -> true, () -> false), AttemptQueue.Rank.PUBLISH);
+        AttemptQueue.Ticket renewal =
+                submitTicket(queue.createLane(() -> false, () -> false), AttemptQueue.Rank.RENEWAL);
         AttemptQueue.Ticket lookup = submitTicket(lane, AttemptQueue.Rank.LOOKUP);
         network.getScheduler().advanceTime(9000);
         assertThat(started).containsExactly(first, renewal, lookup);
@@ -207,7 +224,7 @@ class AttemptQueueTest {
 
     @Test
     void admittedPublishContinuesUnderPressure() {
-        AttemptQueue.Lane serviceLane = queue.createLane(() -> true);
+        AttemptQueue.Lane serviceLane = queue.createLane(() -> true, () -> false);
         submitTicket(serviceLane, AttemptQueue.Rank.LOOKUP);
         pressure = 1;
         completeRoundTrip(AttemptQueue.Ticket::recordResponse);
@@ -220,7 +237,8 @@ class AttemptQueueTest {
     @Test
     void lastingPressureAdmitsOneDeferrablePublishPerMinute() {
         pressure = 1;
-        IntStream.range(0, 10).forEach(index -> submitTicket(queue.createLane(() -> true), AttemptQueue.Rank.PUBLISH));
+        IntStream.range(0, 10)
+                .forEach(index -> submitTicket(queue.createLane(() -> true, () -> false), AttemptQueue.Rank.PUBLISH));
 
         network.getScheduler().advanceTime(150_000);
 
