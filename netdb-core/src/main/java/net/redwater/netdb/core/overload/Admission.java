@@ -33,7 +33,7 @@ public interface Admission {
         return Math.min(PathDelay.MAX_MILLIS, getPathDelayMillis() * 9 / 8);
     }
 
-    /** Returns whether the processor or the uplink has had a standing queue for seconds, not just in a burst. */
+    /** Returns whether the processor or the uplink has had a standing queue for seconds, or the thread keeps stalling. */
     default boolean isOverloaded() {
         return false;
     }

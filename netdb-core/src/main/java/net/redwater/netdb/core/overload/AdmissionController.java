@@ -65,6 +65,9 @@ final class AdmissionController implements Admission {
     private static final double MIN_OVERLOAD_FRACTION = 0.3;
     private static final long MAX_OVERLOAD_GAP_MILLIS = 2000;
 
+    /** A thread that shares its core with many others stalls and then empties its queue, so that no queue stands. */
+    private static final long MIN_OVERLOAD_CALL_DELAY_MILLIS = 300;
+
     /** Under pressure a missing response is more likely queued than lost. A few retries still repair real losses. */
     private static final double MAX_POSTPONED_RETRY_FRACTION = 0.9;
 
@@ -129,8 +132,9 @@ final class AdmissionController implements Admission {
     @Override
     public boolean isOverloaded() {
         updateDelays();
-        return decidedAtMillis - MAX_OVERLOAD_GAP_MILLIS < queuedAtMillis
-                && queuedMillis.getSum(decidedAtMillis) > OVERLOAD_WINDOW_MILLIS * MIN_OVERLOAD_FRACTION;
+        return (decidedAtMillis - MAX_OVERLOAD_GAP_MILLIS < queuedAtMillis
+                        && queuedMillis.getSum(decidedAtMillis) > OVERLOAD_WINDOW_MILLIS * MIN_OVERLOAD_FRACTION)
+                || environment.scheduler().estimateCallDelayMillis() > MIN_OVERLOAD_CALL_DELAY_MILLIS;
     }
 
     double getProcessorDelayMillis() {

@@ -115,6 +115,18 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void stallingThreadIsOverloadedWithoutAStandingQueueAndRefusesNothing() {
+        network.getScheduler().setCallDelayMillis(100);
+        assertThat(loadControl.isOverloaded()).isFalse();
+
+        network.getScheduler().setCallDelayMillis(600);
+
+        assertThat(loadControl.isOverloaded()).isTrue();
+        assertThat(loadControl.getPressure()).isZero();
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isTrue();
+    }
+
+    @Test
     void standingQueueLeavesOneUnitOfSerialWork() {
         SerialLimit limit = new SerialLimit(loadControl);
         limit.recordStart();
