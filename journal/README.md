@@ -34,6 +34,7 @@ each decision; [docs](../docs) has the current ones.
 - [Failures after a clock step](after-a-clock-step.md)
 - [Storing and stating clock steps](stated-clock-steps.md)
 - [Which steps are the network's, and what a step may cost](false-clock-jumps.md)
+- [Tolerated clock errors that add up](tolerated-clock-errors.md)
 
 ## Service keys
 
