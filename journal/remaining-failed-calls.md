@@ -68,11 +68,11 @@ These changes widen excuses.
 | 235542, 880862 | As a surge ends, three attempts in a row get no response, and each waits about 3 s. We did not trace where they are lost. | Fail. |
 | 269526, 876822; 248982 | Relays or replicas still refuse 6 to 10 s after a surge, or refuse more than the checker's overload allows. | The first two fail. With 880862 and 883966, 3 of 1,500 seeds of `UPLINK_SURGE` and `SMALL_STORES` were surges that failed. |
 | 883966 | A late build and its replacement both completed, with the same first two relays. Those refused every attempt, and nearly all other builds were refused. | Fails. |
-| 258543, 868463 | The seniors were cut off, and the record had apparently expired by the reader's clock, which was 25 s ahead. The clock was corrected under 2 s before the deadline, and its verification waited 2 s for silent peers. | Fail. A shorter wait would take slow peers that disagree for silent ones. |
-| 274352 | The reader dated its queries 23 s ahead, apparently by samples from a step that had been undone. Replicas had then stepped back by 50 s, and dropped the queries as future-dated. | Fails. |
-| 668441 | Failed publishes stored a version only in the old epoch, because the new replicas were paused. A reader accepted it, and had to refuse the older version after the rotation. | Fails. Keeping that record in memory would answer. |
+| 258543, 868463 | The seniors were cut off, and the record had apparently expired by the reader's clock, which was 25 s ahead. The clock was corrected under 2 s before the deadline, and its verification waited 2 s for silent peers. | [Corrected](tolerated-clock-errors.md). |
+| 274352 | The reader dated its queries 23 s ahead, apparently by samples from a step that had been undone. Replicas had then stepped back by 50 s, and dropped the queries as future-dated. | [Corrected](tolerated-clock-errors.md). |
+| 668441 | Failed publishes stored a version only in the old epoch, because the new replicas were paused. A reader accepted it, and had to refuse the older version after the rotation. | [Corrected](tolerated-clock-errors.md). |
 | 271247 | A partition healed during the final probes, and half of the floodfills removed 1 to 6 members. Those found their entries disputed, and refused stores for 75 s. | Passes by its timing. |
-| 233356 | A version's date was ahead, apparently inherited from a forward step. A backward step during the publish made it future-dated. | Passes by its timing. |
+| 233356 | A version's date was ahead, apparently inherited from a forward step. A backward step during the publish made it future-dated. | [Corrected](tolerated-clock-errors.md). |
 | 284368, 330342 | A partition broke all tunnels, and the first new one took 5 to 7 s. The lookups repeated on the broken tunnels every 400 ms and then sent nothing for 2 s, in 330342 although a new tunnel existed. We infer an empty hedge budget. | Pass by their timing. |
 | 312266 | After a restart with an empty disk, a poll, two clock probes and a survey each waited for paused floodfills. | Passes by its timing. |
 | 246506 | 3 of 4 floodfills lost their disks, and had no relay sample for 15 s. | Passes; the faster polls save only about 1 s of that. |
