@@ -41,6 +41,20 @@ class DepartureTest {
     }
 
     @Test
+    void floodfillsThatStartWithClocksBehindDoNotShortenTheRemovalDelay() {
+        MembershipCluster cluster = MembershipCluster.start(12, 0);
+        cluster.getRouter(1).crash();
+        // Neither time has a majority, so the restarted floodfills keep that of their system clocks.
+        for (MembershipRouter router : cluster.getRouters(6, 12)) {
+            router.crash();
+            router.getHost().setClockOffsetMillis(-3_600_000);
+            router.start();
+        }
+
+        assertTableSizeThroughout(cluster, SlotSchedule.REMOVAL_DELAY_MILLIS, 12);
+    }
+
+    @Test
     void restartedFloodfillSettlesItsRemovalWithinSevenSecondsDespiteSilentPeers() {
         MembershipCluster cluster = MembershipCluster.start(7, 0);
         cluster.getRouters(0, 3).forEach(MembershipRouter::crash);

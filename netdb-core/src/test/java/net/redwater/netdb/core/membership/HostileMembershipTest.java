@@ -40,7 +40,8 @@ class HostileMembershipTest {
                 List.of(),
                 founders.stream()
                         .map(founder -> new Gossip.DepartureReport(founder.getPosition(), 0, true))
-                        .toList());
+                        .toList(),
+                cluster.getWallMillis() + Duration.ofDays(1).toMillis());
         List<Endpoint> recipients = new ArrayList<>();
         RequestHandler liar = request -> {
             boolean probe =

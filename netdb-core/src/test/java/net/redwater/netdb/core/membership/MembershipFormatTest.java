@@ -96,7 +96,8 @@ class MembershipFormatTest {
                 2,
                 new HotKeyList(Map.of((int) first & ~3, (int) second & 3)));
         ProbeReply reply = new ProbeReply(flag, time, first ^ second, first, second);
-        Gossip gossip = new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)));
+        Gossip gossip =
+                new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)), millis);
 
         assertThat(Vote.decode(vote.encode())).isEqualTo(vote);
         // Each hot key adds 4 bytes, and only its length tells a vote from the settings.

@@ -115,22 +115,24 @@ final class DepartureTracker {
      * One floodfill's word counts only while this one has failures of its own. A partition is then likely, which must be found without
      * the delay of indirect probes (R8).
      */
-    void handleReports(List<Gossip.DepartureReport> reports) {
+    void handleReports(Gossip gossip) {
         boolean hasOwnFailure =
                 suspects.values().stream().anyMatch(suspect -> suspect.isSilent() && !suspect.corroborated);
-        reports.stream()
+        // The earliest removal time wins, so that of a clock which is behind would cut the removal delay short (R8).
+        boolean isSenderBehind = context.getSlotClockMillis() - gossip.slotClockMillis() > SlotSchedule.SLOT_MILLIS;
+        gossip.departures().stream()
                 .filter(report -> report.corroborated() || hasOwnFailure)
-                .forEach(this::handleReport);
+                .forEach(report -> handleReport(report, isSenderBehind ? Long.MAX_VALUE : report.removalMillis()));
     }
 
-    private void handleReport(Gossip.DepartureReport report) {
+    private void handleReport(Gossip.DepartureReport report, long removalMillis) {
         if (!suspects.containsKey(report.position())) {
             addSuspect(report.position(), getRemovalSlotMillis(Long.MAX_VALUE));
         }
         Suspect suspect = suspects.get(report.position());
         if (suspect != null) {
             suspect.removalSlotMillis =
-                    Math.min(suspect.removalSlotMillis, Math.max(minRemovalSlotMillis, report.removalMillis()));
+                    Math.min(suspect.removalSlotMillis, Math.max(minRemovalSlotMillis, removalMillis));
             suspect.corroborated |= report.corroborated() && !isUnlinked(report.position());
         }
     }

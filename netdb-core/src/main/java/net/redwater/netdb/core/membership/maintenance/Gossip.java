@@ -10,12 +10,13 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * What a floodfill has recently verified. To the receiver it is only a list of things to check (R14).
  *
  * @param memberIds the entries whose announcements the floodfill has admitted
+ * @param slotClockMillis the time of the clock by which the floodfill has dated {@code departures}
  */
-public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
+public record Gossip(List<Long> memberIds, List<DepartureReport> departures, long slotClockMillis) {
     /** This many IDs and reports together just fit in an attachment. */
     static final int MAX_ITEM_COUNT = 245;
 
-    static final Gossip EMPTY = new Gossip(List.of(), List.of());
+    static final Gossip EMPTY = new Gossip(List.of(), List.of(), 0);
 
     /** The member at {@code position} is silent, and should be removed at the wall time {@code removalMillis}. It is {@code corroborated} if others find it silent too. */
     public record DepartureReport(long position, long removalMillis, boolean corroborated) {}
@@ -30,8 +31,9 @@ public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
         for (int count = reader.readBoundedU8("departure count", MAX_ITEM_COUNT); count > 0; count--) {
             departures.add(new DepartureReport(reader.readLong(), Member.readTime(reader), reader.readBoolean()));
         }
+        long slotClockMillis = Member.readTime(reader);
         reader.requireEnd();
-        return new Gossip(memberIds, departures);
+        return new Gossip(memberIds, departures, slotClockMillis);
     }
 
     /** Both lists must have at most {@link #MAX_ITEM_COUNT} items. */
@@ -42,7 +44,7 @@ public record Gossip(List<Long> memberIds, List<DepartureReport> departures) {
         departures.forEach(report -> writer.writeLong(report.position())
                 .writeLong(report.removalMillis())
                 .writeBoolean(report.corroborated()));
-        return writer.toByteArray();
+        return writer.writeLong(slotClockMillis).toByteArray();
     }
 
     /** Returns a sum that does not depend on the order of the items, so peers that know the same skip the exchange. */

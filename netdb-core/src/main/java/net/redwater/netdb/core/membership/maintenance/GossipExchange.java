@@ -58,7 +58,7 @@ public final class GossipExchange {
         context.fetchAttachment(List.of(peer), payload, Priority.UPKEEP, bytes -> {
             Gossip received = bytes.length == 0 ? null : context.decodeOrNull(() -> Gossip.decode(bytes));
             if (received != null) {
-                departures.handleReports(received.departures());
+                departures.handleReports(received);
                 fetchAnnouncements(peer, received.memberIds());
             }
         });
@@ -67,7 +67,8 @@ public final class GossipExchange {
     public void handleGossipRequest(IncomingRequest request) {
         Gossip share = new Gossip(
                 context.drawSample(gossip.memberIds(), Gossip.MAX_ITEM_COUNT),
-                context.drawSample(gossip.departures(), Gossip.MAX_ITEM_COUNT));
+                context.drawSample(gossip.departures(), Gossip.MAX_ITEM_COUNT),
+                gossip.slotClockMillis());
         request.reply(MembershipMessage.EMPTY_PAYLOAD, share.encode());
     }
 

@@ -191,11 +191,12 @@ public final class RosterMaintainer {
         timer = context.schedule(TICK_INTERVAL_MILLIS, this::handleTick);
         sendHeartbeat();
 
-        gossip.setGossip(new Gossip(candidates.getRecentMemberIds(), departures.getReports()));
         int silentCount = departures.countSilentMembers(local.getTable());
         guard.updateState(local.getTable().size(), silentCount, refresher.isIsolated());
         updateCutOff(silentCount);
         departures.probeSuspects(guard.isOpen());
+        gossip.setGossip(
+                new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
         indirectProber.handleTick(guard.isOpen());
         long currentSlotMillis = SlotSchedule.roundDownToSlot(context.getSlotClockMillis());
         // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
