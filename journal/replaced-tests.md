@@ -407,7 +407,7 @@ Both changes widen an excuse to what `docs/guarantees.md` already stated, and ha
 
 | Seed on `bdf637e7` | Why no router can succeed | The checker now |
 |---|---|---|
-| 2015690 (promise 3) | A store and its repetition to one replica were lost. 11 s later every holder was erased or cut off. The checker assumed that this replica held the version. | Drops that assumption if the scenario loses datagrams and the replica's snapshots lack the version. |
+| 2015690 (promise 3) | A store and its repetition to one replica were lost. 11 s later every holder was erased or cut off. The checker assumed that this replica held the version. In 3438901, on a later commit, a replica had refused the store 0.3 s after its start, and the 3 holders were suspended 27 s later. A router that repeated stores after the save would pass both seeds, but not a fault that follows at once. | Drops that assumption if the replica's snapshots lack the version. With fewer than a third of the closest faulty, every replica must still hold it. |
 | 2028516 | 2 of 7 floodfills restarted with old disks, crashed 1.4 s later, and restarted 0.3 s before 2 others paused. Those 4 can make a save. The checker took the second restart for one with kept disks. | Counts a disk as lost until its floodfill has run for 5 s. |
 
 ## Three wider excuses for clocks

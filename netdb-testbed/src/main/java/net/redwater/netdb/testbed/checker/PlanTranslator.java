@@ -49,8 +49,7 @@ final class PlanTranslator {
                         .map(group -> new Topology.Partition(toPeriod(group.interval()), group.memberIndexes()))
                         .toList(),
                 routerIndex -> getJoinMicros(plan.getRouters().get(routerIndex)),
-                routerIndex -> plan.getRouters().get(routerIndex).isFirewalled(),
-                plan.getScenario().network().lossPercent() > 0);
+                routerIndex -> plan.getRouters().get(routerIndex).isFirewalled());
     }
 
     AdmissionDelay createAdmissionDelay(long probationMillis) {

@@ -156,9 +156,8 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
                 || !neighborhood.isAmongClosest(peer, windowStartMicros)) {
             return false;
         }
-        // A store and its one repetition can both be lost.
-        boolean missedStore = truth.getTopology().hasDatagramLoss()
-                && snapshots.hasLog(peer.index())
+        // A replica may refuse a store, and a store and its one repetition can both be lost.
+        boolean missedStore = snapshots.hasSnapshotSince(peer.index(), windowStartMicros)
                 && snapshots.getVersion(peer.index(), neighborhood.position(), held.timeMicros()) < save.version();
         return (truth.isConnected(save)
                         && !missedStore

@@ -17,8 +17,11 @@ final class SnapshotIndex {
                 .forEach(recorder -> logsByRouterIndex.put(recorder.getRouterIndex(), recorder.getReplicaLog()));
     }
 
-    boolean hasLog(int routerIndex) {
-        return logsByRouterIndex.containsKey(routerIndex);
+    /** Returns whether the router has a snapshot from {@code timeMicros} or later on this host. */
+    boolean hasSnapshotSince(int routerIndex, long timeMicros) {
+        ReplicaLog log = logsByRouterIndex.get(routerIndex);
+        return log != null
+                && changesByLog.computeIfAbsent(log, SnapshotIndex::readChanges).lastSnapshotMicros >= timeMicros;
     }
 
     /** Returns the version in the last snapshot or acknowledgment up to {@code timeMicros}; 0 if there is none or the router is on another host. */
@@ -37,6 +40,7 @@ final class SnapshotIndex {
 
     private static final class VersionChanges implements ReplicaLog.Visitor {
         private final Map<Long, NavigableMap<Long, Long>> changesByPosition = new HashMap<>();
+        private long lastSnapshotMicros = Long.MIN_VALUE;
 
         long getVersion(long position, long timeMicros) {
             NavigableMap<Long, Long> versionsByTime = changesByPosition.get(position);
@@ -55,6 +59,7 @@ final class SnapshotIndex {
 
         @Override
         public void handleSnapshot(Map<Long, Long> versionsByPosition, long timeMicros, long wallTimeMillis) {
+            lastSnapshotMicros = timeMicros;
             versionsByPosition
                     .keySet()
                     .forEach(position -> changesByPosition.computeIfAbsent(position, unused -> new TreeMap<>()));

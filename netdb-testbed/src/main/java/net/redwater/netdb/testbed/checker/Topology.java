@@ -10,8 +10,7 @@ import java.util.function.IntToLongFunction;
  *
  * @param joinMicros maps a router index to its first start, which is 0 for the initial routers
  */
-record Topology(
-        List<Partition> partitions, IntToLongFunction joinMicros, IntPredicate isFirewalled, boolean hasDatagramLoss) {
+record Topology(List<Partition> partitions, IntToLongFunction joinMicros, IntPredicate isFirewalled) {
     /** A period in which no datagram passes between the members and the other routers. */
     record Partition(Period period, BitSet memberIndexes) {}
 

@@ -127,8 +127,7 @@ class ReplicaCheckerTest {
     }
 
     @Test
-    void replicaThatMissedTheStoreOnLossyLinksIsNoSource() {
-        run.enableDatagramLoss();
+    void replicaThatMissedTheStoreIsNoSource() {
         run.addFault(FaultInterval.Kind.PAUSED, 15, SyntheticRun.NEVER, 2, 3, 4, 5, 6, 7);
         run.addSnapshot(80, 1, oldVersion);
         run.addSnapshot(80, 0, oldVersion);
@@ -140,11 +139,12 @@ class ReplicaCheckerTest {
     }
 
     @Test
-    void datagramLossAloneExcusesNoMissingRecord() {
-        run.enableDatagramLoss();
-        run.addSnapshot(71, 0, oldVersion);
+    void rejectsASaveThatNoneOfEightHealthyReplicasHolds() {
+        for (int floodfillIndex = 0; floodfillIndex < 8; floodfillIndex++) {
+            run.addSnapshot(71, floodfillIndex, oldVersion);
+        }
 
-        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_3);
+        assertThat(run.listFindings()).hasSize(8).containsOnly(FindingKind.PROMISE_3);
     }
 
     @Test

@@ -56,7 +56,6 @@ final class SyntheticRun {
     private final long[] joinMicros = new long[READER + 1];
     private Period surge = Period.at(0);
     private double surgeFactor;
-    private boolean hasDatagramLoss;
     private long nowMicros;
     private final HostHistory history = new HostHistory(() -> nowMicros);
 
@@ -82,10 +81,6 @@ final class SyntheticRun {
                     .faults()
                     .add(new FaultInterval(kind, toMicros(fromSecond), toMicros(untilSecond), kind.name()));
         }
-    }
-
-    void enableDatagramLoss() {
-        hasDatagramLoss = true;
     }
 
     void addSuspend(int fromSecond, int untilSecond, int... routerIndexes) {
@@ -273,11 +268,7 @@ final class SyntheticRun {
         return new HistoryChecker(
                         new GroundTruth(
                                 routers,
-                                new Topology(
-                                        partitions,
-                                        routerIndex -> joinMicros[routerIndex],
-                                        routerIndex -> false,
-                                        hasDatagramLoss),
+                                new Topology(partitions, routerIndex -> joinMicros[routerIndex], routerIndex -> false),
                                 new AdmissionDelay(0, 0),
                                 KEY_SPACE,
                                 new ClockBounds(0, 60_000, 660_000, 200_000),
