@@ -33,6 +33,10 @@ final class RelaySampler implements RelaySource {
     private static final int MIN_SAMPLE_SIZE = 12;
 
     private static final int TIMEOUT_MILLIS = 2000;
+
+    /** A floodfill's start also waits for its clock, and floodfills are too few for their retries to matter. */
+    private static final int FLOODFILL_FIRST_TIMEOUT_MILLIS = 1000;
+
     private static final long MIN_RETRY_DELAY_MILLIS = 500;
     private static final long MAX_RETRY_DELAY_MILLIS = 4000;
     private static final long MIN_REFRESH_DELAY_MILLIS = 10_000;
@@ -86,9 +90,17 @@ final class RelaySampler implements RelaySource {
                 .mapToObj(index -> new Request.Target(sources.get(index), payload, index >= sourceCount))
                 .toList();
         Request.CompletionRule rule = new Request.CompletionRule((1 << sources.size()) - 1, sourceCount);
+        boolean isStarting = relays.isEmpty()
+                && context.environment().clock().getMonotonicMillis() - startMillis < FLOODFILL_FIRST_TIMEOUT_MILLIS;
+        int timeoutMillis = isStarting
+                        && context.membership()
+                                .getTable()
+                                .contains(context.identity().key())
+                ? FLOODFILL_FIRST_TIMEOUT_MILLIS
+                : TIMEOUT_MILLIS;
         context.channel()
                 .send(
-                        new Request(targets, List.of(rule), sourceCount, null, false, TIMEOUT_MILLIS, getPriority()),
+                        new Request(targets, List.of(rule), sourceCount, null, false, timeoutMillis, getPriority()),
                         response -> handleSample(response, sourceCount, recordsPerSource));
     }
 

@@ -103,6 +103,25 @@ class RelaySamplingTest {
     }
 
     @Test
+    void silentSourcesDelayAFloodfillsFirstSampleByOneSecond() {
+        addRelays(30);
+        // Pools are built only when they are asked for.
+        for (int count = 0; count < 5; count++) {
+            startSampler();
+            network.scheduler.advanceTime(1500);
+        }
+        network.floodfills
+                .subList(1, 7)
+                .forEach(source -> source.exchange().registerHandler(RequestType.RELAY_SAMPLE, request -> {}));
+        RelaySampler sampler = new RelaySampler(createContext(network, network.floodfills.get(0)));
+
+        sampler.start();
+        network.scheduler.advanceTime(1000);
+
+        assertThat(sampler.getRelays()).hasSizeGreaterThanOrEqualTo(RelaySampler.SUFFICIENT_SAMPLE_SIZE);
+    }
+
+    @Test
     void poolHoldsOneRelayPerAddressPrefix() {
         addRelays(4);
         Contact shared = addRelays(1).get(0);
