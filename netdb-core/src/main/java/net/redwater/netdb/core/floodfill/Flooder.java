@@ -28,6 +28,11 @@ final class Flooder {
         this.repairCosts = repairCosts;
     }
 
+    /** Returns whether this replica will send no copy of the record of {@code query}, neither in a flood nor in a repair. */
+    boolean isFree(StoreQuery query) {
+        return !query.requestsFlood() && repairCosts.isStoreFree();
+    }
+
     /** Floods {@code record} if {@code query} asks for that, with its proof of work, at the expense of {@code flow}. */
     void floodRecord(StoreQuery query, SignedRecord record, Flow flow) {
         byte[] bytes = record.getBytes();

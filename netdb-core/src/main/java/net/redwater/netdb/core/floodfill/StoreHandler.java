@@ -157,8 +157,11 @@ final class StoreHandler implements RequestHandler {
         return paid;
     }
 
-    /** Returns whether this replica can pass on the record of a store. Otherwise it refuses the store. */
+    /** Returns whether this replica can pass on the record of a store, or need not. Otherwise it refuses the store. */
     private boolean admitFlood(Waiter waiter) {
+        if (flooder.isFree(waiter.query)) {
+            return true;
+        }
         if (isPaid(waiter.query, pricing.getLoadPriceBits())) {
             if (loadControl.getShare(TrafficClass.FLOOD).getPressure() < 1) {
                 return true;

@@ -74,6 +74,26 @@ class StoreOverloadTest {
                 .hasSizeGreaterThanOrEqualTo(190);
     }
 
+    /** The senders have the bandwidth to upload to every replica, which then sends only its confirmation. */
+    @Test
+    void storesThatReachEveryReplicaHaveNoPriceBesideLookups() {
+        LimitedNetwork fixture = new LimitedNetwork(8);
+        List<ServiceIdentity> services =
+                Stream.generate(fixture::publishService).limit(10).toList();
+        StoreFlood stores = new StoreFlood(fixture, 1);
+
+        // The lookups take half of each uplink, and one copy of each record would take two thirds.
+        fixture.runLoads(
+                10_000,
+                new Load(20, stores::sendStore),
+                fixture.createLookups(
+                        90, () -> services.get(fixture.random.nextInt(services.size())), new OperationResults()));
+        fixture.network.advanceTime(2000);
+
+        assertThat(stores.highestPriceBits).isZero();
+        assertThat(stores.confirmations.values()).hasSize(200).allMatch(replicas -> replicas.size() >= 6);
+    }
+
     /** Such a store costs its replica no flood, but the other replicas fetch the record by reconciliation. */
     @Test
     void storesToSingleReplicasAreAdmittedNoFasterThanReconciliationSpreadsThem() {
