@@ -34,10 +34,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
     /** The replicas of each group that ask for the upload at once. The fastest gets it, and the rest cost a datagram. */
     private static final int FLOOD_CANDIDATES_PER_GROUP = 2;
 
-    /** The first attempt waits for a flood. Later ones usually find the record on most replicas, unless it was refused. */
+    /** Covers an upload and its flood. An attempt that uploads to all replicas usually finds the record on most of them. */
     private static final long FLOOD_FAN_OUT_TIMEOUT_MILLIS = 1200;
 
-    private static final long RETRY_FAN_OUT_TIMEOUT_MILLIS = 800;
+    private static final long UPLOAD_FAN_OUT_TIMEOUT_MILLIS = 800;
 
     /** Time for retransmissions in the tunnel, within the attempt that confirmations must fit. */
     private static final long ATTEMPT_MARGIN_MILLIS = 600;
@@ -110,8 +110,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return routingKey;
     }
 
-    int getAttemptCount() {
-        return scheduler.getAttemptCount();
+    int getResponseCount() {
+        return responseCount;
     }
 
     @Override
@@ -145,7 +145,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 ? Request.MAX_TIMEOUT_MILLIS
                 : StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis;
         long timeoutMillis = Math.max(
-                attempt.index() == 0 || refused ? FLOOD_FAN_OUT_TIMEOUT_MILLIS : RETRY_FAN_OUT_TIMEOUT_MILLIS,
+                uploadToAll ? UPLOAD_FAN_OUT_TIMEOUT_MILLIS : FLOOD_FAN_OUT_TIMEOUT_MILLIS,
                 Math.min(roundTripMillis, maxTimeoutMillis));
         return new Request(
                 uploadToAll
@@ -184,9 +184,13 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return solver.getQuery().withDelivery(delivery).encode(RequestType.STORE);
     }
 
+    /** Only the first attempt is hedged. */
     @Override
     public OptionalLong getFanOutMillis(Attempt attempt) {
-        return OptionalLong.of(Math.max(MIN_FAN_OUT_MILLIS, 2 * attempt.tunnel().getRoundTripMillis()));
+        return attempt.index() == 0
+                ? OptionalLong.of(
+                        Math.max(MIN_FAN_OUT_MILLIS, 2 * attempt.tunnel().getRoundTripMillis()))
+                : OptionalLong.empty();
     }
 
     @Override

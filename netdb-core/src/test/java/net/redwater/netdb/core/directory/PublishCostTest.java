@@ -3,11 +3,14 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
@@ -65,6 +68,46 @@ class PublishCostTest {
 
         assertThat(statuses).containsExactly(OperationResult.Status.SAVED);
         assertThat(ignoredQueryCount).isZero();
+    }
+
+    @Test
+    void attemptAfterARelaysRefusalStillWaitsForAFlood() {
+        fixture.getClosest()
+                .forEach(router -> router.handlerOverrides.put(
+                        RequestType.STORE,
+                        request -> fixture.network
+                                .getScheduler()
+                                .schedule(1_000, () -> router.server.handleRequest(request))));
+        fixture.tunnelsRefusing.set(true);
+        keepAlive();
+        fixture.tunnelsRefusing.set(false);
+
+        fixture.advanceTime(5_000);
+
+        assertThat(statuses).containsExactly(OperationResult.Status.SAVED);
+    }
+
+    @Test
+    void onlyTheLatestVersionIsSentWhileRelaysRefuse() {
+        fixture.tunnelsRefusing.set(true);
+        for (int index = 0; index < 3; index++) {
+            publisher.publish(TestRecords.createBody(index), result -> statuses.add(result.getStatus()));
+            fixture.advanceTime(1_000);
+        }
+        Set<VersionStamp> sentStamps = new HashSet<>();
+        fixture.getClosest()
+                .get(0)
+                .handlerOverrides
+                .put(
+                        RequestType.STORE,
+                        request -> sentStamps.add(
+                                StoreQuery.decode(request.getPayload()).stamp()));
+        fixture.advanceTime(3_000);
+        fixture.tunnelsRefusing.set(false);
+        fixture.advanceTime(3_000);
+
+        assertThat(sentStamps).hasSize(1);
+        assertThat(statuses).hasSize(3).containsOnly(OperationResult.Status.SAVED);
     }
 
     @Test
