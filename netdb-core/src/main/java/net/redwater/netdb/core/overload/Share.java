@@ -46,13 +46,12 @@ public final class Share {
                 ? uplink.getQueueDelayMillis(nowMillis)
                 : uplink.getBacklogMillis(nowMillis);
         double backlogRatio = backlogMillis / trafficClass.getBorrowThresholdMillis();
-        double borrowPressure = uplink.mayBorrow(trafficClass, nowMillis) ? backlogRatio : Double.POSITIVE_INFINITY;
-        if (borrowPressure < 1) {
+        if (backlogRatio < 1) {
             // Borrowed bytes do not count against the reservation, which must be usable at once when other classes
             // return.
-            reservation.limitLevel(BURST_MILLIS * Math.max(borrowPressure, FairAdmission.TARGET_PRESSURE));
+            reservation.limitLevel(BURST_MILLIS * Math.max(backlogRatio, FairAdmission.TARGET_PRESSURE));
         }
-        double pressure = Math.min(borrowPressure, reservation.getLevel(nowMillis) / BURST_MILLIS);
+        double pressure = Math.min(backlogRatio, reservation.getLevel(nowMillis) / BURST_MILLIS);
         return trafficClass == TrafficClass.REFUSAL ? pressure : Math.max(pressure, backlogRatio / MAX_BACKLOG_RATIO);
     }
 
@@ -73,11 +72,7 @@ public final class Share {
     }
 
     boolean admitRequest(long key, long sourceId, double rank) {
-        boolean admitted = fairAdmission.admitRequest(key, sourceId, rank, getPressure(), getNowMillis());
-        if (!admitted) {
-            uplink.recordRefusal(trafficClass, getNowMillis());
-        }
-        return admitted;
+        return fairAdmission.admitRequest(key, sourceId, rank, getPressure(), getNowMillis());
     }
 
     boolean isExhaustedBy(long key, double minPressure) {

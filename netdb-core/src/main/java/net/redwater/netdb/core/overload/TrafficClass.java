@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.overload;
 
-import java.util.List;
 import net.redwater.netdb.core.wire.RequestType;
 
 /**
@@ -44,15 +43,6 @@ public enum TrafficClass {
             case PROXY -> PROXY;
             case FLOOD, RECONCILE, FETCH -> REPLICATION;
             default -> hasAttachment ? DOWNLOAD : CONTROL;
-        };
-    }
-
-    /** Returns the classes that stop borrowing while this one refuses requests: work that can wait or move elsewhere. */
-    List<TrafficClass> getYieldingClasses() {
-        return switch (this) {
-            case LOOKUP, ATTESTATION -> List.of(PROXY, STORE, FLOOD);
-            case PROXY -> List.of(FLOOD);
-            default -> List.of();
         };
     }
 

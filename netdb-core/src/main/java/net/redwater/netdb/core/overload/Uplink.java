@@ -1,7 +1,5 @@
 package net.redwater.netdb.core.overload;
 
-import java.util.EnumMap;
-import java.util.Map;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
@@ -20,7 +18,6 @@ final class Uplink implements Transport {
     /** Blobs leave in bursts, so the real backlog may exceed the committed one by this much before it counts. */
     private static final int BURST_ALLOWANCE_MILLIS = 200;
 
-    private static final long YIELD_MILLIS = 2000;
     private static final double PEAK_DRAIN_PER_MILLI = 0.2;
 
     private final Transport transport;
@@ -37,7 +34,6 @@ final class Uplink implements Transport {
     private final LeakyBucket peakBacklog;
 
     private final Counter droppedCounter;
-    private final Map<TrafficClass, Long> yieldEndMillisByClass = new EnumMap<>(TrafficClass.class);
 
     Uplink(Environment environment, long bytesPerSecond) {
         transport = environment.transport();
@@ -86,18 +82,6 @@ final class Uplink implements Transport {
 
     double getQueueDelayMillis(long nowMillis) {
         return Math.max(committedBacklog.getLevel(nowMillis), sentBacklog.getLevel(nowMillis));
-    }
-
-    void recordRefusal(TrafficClass trafficClass, long nowMillis) {
-        trafficClass
-                .getYieldingClasses()
-                .forEach(yielding -> yieldEndMillisByClass.put(yielding, nowMillis + YIELD_MILLIS));
-    }
-
-    /** The backlog fluctuates, so by thresholds alone, work admitted in its troughs would displace lookups at its peaks. */
-    boolean mayBorrow(TrafficClass trafficClass, long nowMillis) {
-        Long yieldEndMillis = yieldEndMillisByClass.get(trafficClass);
-        return yieldEndMillis == null || nowMillis >= yieldEndMillis;
     }
 
     boolean isSaturated(long nowMillis) {

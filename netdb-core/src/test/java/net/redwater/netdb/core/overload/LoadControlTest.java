@@ -76,20 +76,6 @@ class LoadControlTest {
     }
 
     @Test
-    void floodsDoNotBorrowBetweenBurstsOfRefusedLookups() {
-        int floodBytes = 0;
-        for (int millis = 0; millis < 30_000; millis++) {
-            for (int count = 0; millis % 1000 < 300 && count < 5; count++) {
-                offerRequest(TrafficClass.LOOKUP, random.nextLong(), drawSource());
-            }
-            floodBytes += offerRequest(TrafficClass.FLOOD, random.nextLong(), drawSource()) ? WIRE_BYTES : 0;
-            network.getScheduler().advanceTime(1);
-        }
-
-        assertThat(floodBytes / 30.0 / BYTES_PER_SECOND).isBetween(0.03, 0.06);
-    }
-
-    @Test
     void burstsOfAllClassesDoNotAddUpToAStandingQueue() {
         for (int millis = 0; millis < 2000; millis++) {
             for (TrafficClass trafficClass : List.of(
