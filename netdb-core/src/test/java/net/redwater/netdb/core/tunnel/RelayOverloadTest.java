@@ -9,6 +9,7 @@ import java.util.Set;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.Flow;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -161,6 +162,30 @@ class RelayOverloadTest {
                 .chargeDatagram(14_000);
 
         assertThat(network.awaitResponse(tunnel, store).relayBusy()).isFalse();
+    }
+
+    @Test
+    void surgeOfLookupsDoesNotStarveStores() {
+        Tunnel tunnel = network.createClientPool().getTunnels().get(0);
+        Request store = new Request(network.createRequest().targets(), List.of(), 1, new byte[900], false, 1000);
+        LoadControl relay = network.getRelay(tunnel, 0).loadControl;
+        Endpoint sink = network.network.addHost().getEndpoint();
+        List<Response> responses = new ArrayList<>();
+        // 20 other tunnels offer 1.2 times the relay's bandwidth, with the best rank.
+        int lookupBytes = (int) (1.2 * relay.getBytesPerSecond() / 200);
+        for (int index = 0; index < 2000; index++) {
+            Flow flow = relay.createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1 + index % 20, 1));
+            if (flow.admitRequest(0)) {
+                flow.chargeDatagram(lookupBytes);
+                relay.getTransport().send(sink, new byte[lookupBytes]);
+            }
+            if (index >= 500 && index % 101 == 0) {
+                tunnel.send(store, responses::add);
+            }
+            network.scheduler.advanceTime(5);
+        }
+
+        assertThat(responses).filteredOn(response -> !response.relayBusy()).hasSizeGreaterThan(7);
     }
 
     @Test

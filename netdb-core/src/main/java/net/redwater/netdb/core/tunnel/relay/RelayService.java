@@ -31,6 +31,12 @@ public final class RelayService {
     /** A build may be for a publish that is due. Stating that would tell each relay whose tunnel it is. */
     private static final Priority BUILD_PRIORITY = Priority.UPKEEP;
 
+    /** Tunnels compete by the bytes that they have used. With a rank by size too, a surge of lookups would starve the stores. */
+    private static final double CELL_RANK = 0;
+
+    /** A full relay serves its tunnels before it takes new ones. */
+    private static final double BUILD_RANK = 0.25;
+
     private final Environment environment;
     private final NetworkParameters parameters;
     private final AgreementKeyPair staticKeys;
@@ -90,7 +96,7 @@ public final class RelayService {
         }
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
         if (!tunnels.canAdmit(inbound.getPeer())
-                || !createFlow(inbound.getPeer()).admitRequest(getRank(CellSizes.MAX_BODY_BYTES))
+                || !createFlow(inbound.getPeer()).admitRequest(BUILD_RANK)
                 || !exchange.getLoadControl().admitRelayWork(BUILD_PRIORITY)) {
             refusedCounter.increment();
             inbound.refuseRequest();
@@ -131,22 +137,17 @@ public final class RelayService {
     boolean admitRequest(Flow flow, byte[] request) {
         boolean hasTime =
                 exchange.canRelay() && exchange.getLoadControl().admitRelayWork(SealedRequest.readPriority(request));
-        return admitWork(hasTime, flow, Math.min(request.length, CellSizes.MAX_BODY_BYTES));
+        return admitWork(hasTime, flow, request.length);
     }
 
     private boolean admitWork(boolean hasTime, Flow flow, int bodyBytes) {
-        boolean admitted = hasTime && flow.admitRequest(getRank(bodyBytes));
+        boolean admitted = hasTime && flow.admitRequest(CELL_RANK);
         if (!admitted) {
             refusedCellCounter.increment();
         } else if (bodyBytes <= CellSizes.MAX_LOOKUP_BODY_BYTES) {
             flow.reserveResponse();
         }
         return admitted;
-    }
-
-    /** Stores and their builds cost more than lookups, but with a lower rank than the largest lookup a surge would starve them. */
-    private static double getRank(int bodyBytes) {
-        return Math.pow((double) Math.min(bodyBytes, CellSizes.MAX_LOOKUP_BODY_BYTES) / CellSizes.MAX_BODY_BYTES, 4);
     }
 
     Scheduler getScheduler() {
