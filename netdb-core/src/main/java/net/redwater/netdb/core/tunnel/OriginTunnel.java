@@ -94,6 +94,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     @Override
+    public boolean isWorking() {
+        return getHealth().isWorking();
+    }
+
+    @Override
     public int getPendingRequestCount() {
         return pendingRequests.getCount();
     }
@@ -214,6 +219,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private void handleFragment(PendingRequests.Entry pending, Frame frame) {
         byte[] message = reassembler.addFragment(0, frame);
         if (message == null || pending.request == null) {
+
+            monitor.expectFragment();
             pendingRequests.recordFragment(pending, monitor.getFragmentTimeoutMillis());
         } else {
             Response response = pending.request.openResponse(message);

@@ -30,6 +30,9 @@ final class PendingRequests {
     private final DeadlineTimer timer;
     private final Map<Integer, Entry> entriesByMessageId = new BoundedMap<>(MAX_COUNT);
 
+    /** The latest lost entry. The answer that has proved its loss also reveals the gap to a link, which may still repair it. */
+    private @Nullable Entry lostEntry;
+
     /** Its time is the index of a request. */
     private final LeakyBucket recentLosses = new LeakyBucket(1.0 / REQUESTS_PER_LOSS, 0);
 
@@ -80,7 +83,7 @@ final class PendingRequests {
                 return entry;
             }
         }
-        return null;
+        return lostEntry != null && lostEntry.frames.get(0).messageId() == frame.messageId() ? lostEntry : null;
     }
 
     /** Records a fragment of the answer to {@code entry}, whose remainder is due within {@code timeoutMillis}. */
@@ -115,6 +118,7 @@ final class PendingRequests {
                 earliestMillis = Math.min(earliestMillis, entry.deadlineMillis);
             } else {
                 iterator.remove();
+                lostEntry = entry;
                 // A busy tunnel carries many requests per timeout, and may lose its share of them in a burst.
                 double toleratedCount =
                         1 + (double) Math.max(0, highestAnsweredIndex - entry.index - 1) / REQUESTS_PER_LOSS;

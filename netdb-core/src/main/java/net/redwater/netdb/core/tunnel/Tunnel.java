@@ -14,6 +14,11 @@ public interface Tunnel extends Channel {
         return 0;
     }
 
+    /** Returns false while an answer is overdue, and for a while after a relay's refusal. */
+    default boolean isWorking() {
+        return true;
+    }
+
     /** Returns the relays' router keys, first hop first. */
     List<RecordKey> getRelayKeys();
 }

@@ -56,7 +56,8 @@ final class TunnelMonitor {
     /** What the timer waits for. */
     private enum Timeout {
         IDLE,
-        KEEPALIVE_ECHO,
+        /** The echo of a keepalive, or a further fragment. */
+        UNMONITORED_CELL,
         ANSWER
     }
 
@@ -105,6 +106,13 @@ final class TunnelMonitor {
     void expectAnswer(long receiptDelayMillis) {
         if (timeout != Timeout.ANSWER) {
             setTimeout(Timeout.ANSWER, getRoundTripBoundMillis() + receiptDelayMillis + TIMER_MARGIN_MILLIS);
+        }
+    }
+
+    /** Called for each incomplete response. If its last fragment is lost, the echo of a probe reveals the gap to that link. */
+    void expectFragment() {
+        if (health == TunnelHealth.RESPONSIVE) {
+            setTimeout(Timeout.UNMONITORED_CELL, getRoundTripBoundMillis() + TIMER_MARGIN_MILLIS);
         }
     }
 
@@ -161,8 +169,8 @@ final class TunnelMonitor {
             // This router was paused or saturated, so the answer may be waiting in its own receive queue.
             setTimeout(timeout, Math.min(timerLagMillis, MIN_PROBE_TIMEOUT_MILLIS));
             deadlineExtended = true;
-        } else if (timeout == Timeout.KEEPALIVE_ECHO) {
-            // Links do not monitor such a probe, so an ordinary loss is the likely cause.
+        } else if (timeout == Timeout.UNMONITORED_CELL) {
+            // Links may not monitor such a cell, so an ordinary loss is the likely cause.
             verifyTunnel(TunnelHealth.UNVERIFIED);
         } else if (health == TunnelHealth.RESPONSIVE) {
             handleStall();
@@ -193,7 +201,7 @@ final class TunnelMonitor {
     private void sendKeepalive() {
         if (listener.isPreferred() || getNowMillis() - lastAnswerMillis >= SPARE_PROBE_MILLIS) {
             listener.sendProbe(Cell.Role.BACKGROUND, false);
-            setTimeout(Timeout.KEEPALIVE_ECHO, getProbeTimeoutMillis());
+            setTimeout(Timeout.UNMONITORED_CELL, getProbeTimeoutMillis());
         } else {
             listener.sendKeepalive();
             scheduleKeepalive();

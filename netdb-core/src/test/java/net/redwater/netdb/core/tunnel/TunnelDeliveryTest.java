@@ -176,6 +176,44 @@ class TunnelDeliveryTest {
     }
 
     @Test
+    void cellWhoseTimeoutPassedWithoutSlackIsRepairedOnceAGapProvesItsLoss() {
+        fixture.network.setDelayMillis(400);
+        Tunnel tunnel = buildTunnel();
+        int[] cellsUntilLoss = {0};
+        fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL || cellsUntilLoss[0]-- != 0);
+        fixture.scheduler.setLagMillis(15);
+        long earlierCount = fixture.origin.host.getCounterValue("tunnel_retransmissions");
+
+        tunnel.send(fixture.createRequest(), responses::add);
+        fixture.scheduler.advanceTime(1_500);
+        assertThat(fixture.origin.host.getCounterValue("tunnel_retransmissions"))
+                .isEqualTo(earlierCount);
+        tunnel.send(fixture.createRequest(), responses::add);
+        fixture.scheduler.advanceTime(3_000);
+
+        assertThat(fixture.servedRequests).hasSize(2);
+    }
+
+    @Test
+    void laggingRoutersRepairTheLastFragmentOfAResponse() {
+        fixture.network.setDelayMillis(50);
+        Tunnel tunnel = buildTunnel();
+        fixture.scheduler.setLagMillis(10);
+        fixture.handler = request -> request.reply(new byte[1], new byte[1_500]);
+        for (int index = 0; index < 5; index++) {
+            fixture.awaitResponse(tunnel, fixture.createRequest());
+        }
+        // The request takes 3 cells, and the response has 2 fragments.
+        int[] cellsUntilLoss = {4};
+        fixture.network.setFilter(datagram -> datagram.getType() != DatagramType.CELL || cellsUntilLoss[0]-- != 0);
+
+        tunnel.send(fixture.createRequest(), responses::add);
+        fixture.scheduler.advanceTime(2_000);
+
+        assertThat(responses).hasSize(1);
+    }
+
+    @Test
     void laggingRoutersRepairALossThatALaterCellProves() {
         fixture.network.setDelayMillis(50);
         Tunnel tunnel = buildTunnel();

@@ -58,6 +58,11 @@ public record DecoratedTunnelPool(TunnelPool delegate, Function<Tunnel, Channel>
         }
 
         @Override
+        public boolean isWorking() {
+            return delegate.isWorking();
+        }
+
+        @Override
         public int getPendingRequestCount() {
             return delegate.getPendingRequestCount();
         }

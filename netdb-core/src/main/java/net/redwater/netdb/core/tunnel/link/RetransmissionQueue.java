@@ -31,6 +31,9 @@ final class RetransmissionQueue {
         private final long sentMillis = table.getNowMillis();
         private boolean retransmitted;
 
+        /** Whether it has been overdue or reported missing. It gets no further timeout, but a gap may still prove its loss. */
+        private boolean suspected;
+
         private Entry(int sequence, boolean acknowledgmentRequested, byte[] datagram) {
             this.sequence = sequence;
             this.acknowledgmentRequested = acknowledgmentRequested;
@@ -130,8 +133,9 @@ final class RetransmissionQueue {
 
     private boolean retransmitCell(Entry entry, boolean lossProven) {
         boolean allowed = !entry.retransmitted && (lossProven || table.hasSlack()) && table.acquireRetransmission();
-        entry.retransmitted = true;
+        entry.suspected = true;
         if (allowed) {
+            entry.retransmitted = true;
             table.environment.transport().send(peer, entry.datagram);
             lossListener.run();
         }
@@ -145,7 +149,7 @@ final class RetransmissionQueue {
 
     private @Nullable Entry findOldestTimedEntry() {
         for (Entry entry : entries) {
-            if (entry.acknowledgmentRequested && !entry.retransmitted) {
+            if (entry.acknowledgmentRequested && !entry.suspected) {
                 return entry;
             }
         }
