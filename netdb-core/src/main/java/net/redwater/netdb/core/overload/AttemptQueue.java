@@ -22,10 +22,10 @@ public final class AttemptQueue {
     private static final double MAX_PRESSURE_DECREASE_FRACTION = 0.5;
 
     /**
-     * After this wait, or with a backlog of this many round trips, the newest call goes first. Otherwise every call of a lasting
-     * backlog would use up its time in the queue.
+     * Once the oldest call has used half of its time, or with a backlog of this many round trips, the newest call goes first. Otherwise
+     * every call of a lasting backlog would use up its time in the queue.
      */
-    private static final long MAX_FIFO_WAIT_MILLIS = 2500;
+    private static final long MAX_FIFO_AGE_MILLIS = 4650;
 
     private static final int MAX_FIFO_ROUND_TRIP_COUNT = 4;
 
@@ -104,9 +104,13 @@ public final class AttemptQueue {
                     || (isDeferrable.getAsBoolean() && pacer.wasDeferringSince(monotonicMillis));
         }
 
+        public boolean isCongested() {
+            return wasCongestedSince(getNowMillis());
+        }
+
         /** Returns whether there is no sign of congestion, so that the identity may do optional work. */
         public boolean hasSlack() {
-            return !hasBacklog() && !wasCongestedSince(getNowMillis()) && admission.mayStart(Priority.OPTIONAL);
+            return !hasBacklog() && !isCongested() && admission.mayStart(Priority.OPTIONAL);
         }
 
         private boolean needsPacer(long nowMillis) {
@@ -132,7 +136,7 @@ public final class AttemptQueue {
 
         private Ticket selectTicket() {
             Ticket oldest = oldestFirst.first();
-            boolean isShort = getNowMillis() - oldest.sinceMillis < MAX_FIFO_WAIT_MILLIS
+            boolean isShort = getNowMillis() - oldest.firstCallMillis < MAX_FIFO_AGE_MILLIS
                     && oldestFirst.size() <= MAX_FIFO_ROUND_TRIP_COUNT * (window.getPermitCount() + 1);
             return isShort ? oldest : newestFirst.first();
         }
@@ -142,6 +146,7 @@ public final class AttemptQueue {
     public final class Ticket {
         private final Lane lane;
         private final long firstCallNumber = callCount++;
+        private final long firstCallMillis = getNowMillis();
         private long lastCallNumber = firstCallNumber;
         private Rank rank = Rank.LOOKUP;
 

@@ -183,7 +183,7 @@ class AttemptQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 0, 8", "20, 2500, 19", "100, 0, 99"})
+    @CsvSource({"20, 0, 8", "20, 4000, 8", "20, 4650, 19", "100, 0, 99"})
     void oldestCallGoesFirstUnlessTheBacklogIsOldOrLong(int ticketCount, long waitMillis, int expectedIndex) {
         List<AttemptQueue.Ticket> tickets = submitTickets(lane, ticketCount);
         network.getScheduler().advanceTime(waitMillis);
@@ -192,6 +192,20 @@ class AttemptQueueTest {
         network.getScheduler().advanceTime(1);
 
         assertThat(started).endsWith(tickets.get(expectedIndex));
+    }
+
+    @Test
+    void retryOfAnOldCallDoesNotPrecedeANewCall() {
+        AttemptQueue.Ticket oldTicket =
+                submitTickets(lane, CongestionWindow.INITIAL_SIZE).get(0);
+        network.getScheduler().advanceTime(7000);
+        AttemptQueue.Ticket newTicket = submitTicket(lane, AttemptQueue.Rank.LOOKUP);
+
+        oldTicket.release();
+        oldTicket.acquirePermit(AttemptQueue.Rank.LOOKUP, () -> started.add(oldTicket));
+        network.getScheduler().advanceTime(1);
+
+        assertThat(started).endsWith(newTicket);
     }
 
     @Test
