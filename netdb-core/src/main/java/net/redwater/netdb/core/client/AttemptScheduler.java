@@ -149,10 +149,6 @@ final class AttemptScheduler {
         return attempts.getCount();
     }
 
-    boolean wasRefused() {
-        return refused;
-    }
-
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
         return TimeoutCause.describeTimeout(
@@ -170,6 +166,11 @@ final class AttemptScheduler {
                 Tunnel tunnel = selectTunnel(nowMillis >= attempts.getLossMillis() && !refused);
                 if (tunnel == null) {
                     setTimer(nowMillis + POLL_INTERVAL_MILLIS);
+                } else if (context.lane().isCongested()
+                        && nowMillis + attempts.getRoundTripMillis(tunnel) > deadlineMillis) {
+                    // The response would come too late, at the expense of other calls.
+                    ticket.release();
+                    backOff(deadlineMillis - nowMillis);
                 } else {
                     sendAttempt(tunnel);
                 }
@@ -263,8 +264,8 @@ final class AttemptScheduler {
         setTimer(atMillis);
     }
 
-    private @Nullable Tunnel selectTunnel(boolean includesWithheld) {
-        return operation.isTableUsable() ? attempts.selectTunnel(includesWithheld) : null;
+    private @Nullable Tunnel selectTunnel(boolean afterLoss) {
+        return operation.isTableUsable() ? attempts.selectTunnel(afterLoss) : null;
     }
 
     private void sendAttempt(Tunnel tunnel) {

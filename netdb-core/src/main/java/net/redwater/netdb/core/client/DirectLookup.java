@@ -34,6 +34,7 @@ final class DirectLookup {
     private final RoutingKey routingKey;
     private final ReadTally tally;
     private State state = State.FIRST_QUORUM;
+    private int responseCount;
 
     DirectLookup(RoutingKey routingKey, ReadTally tally) {
         this.routingKey = routingKey;
@@ -42,17 +43,18 @@ final class DirectLookup {
 
     /** If {@code rolledBack}, the answers so far are older than a version that the identity has seen, so all are missing. */
     @Nullable
-    Request createRequest(Attempt attempt, ReplicaGroups groups, boolean rolledBack) {
+    Request createRequest(Attempt attempt, ReplicaGroups groups, boolean rolledBack, boolean congested) {
+        int timeoutMillis = getFanOutTimeoutMillis(attempt, congested);
         if (state == State.FIRST_QUORUM) {
-            return createFirstRequest(attempt, groups);
+            return createFirstRequest(attempt, groups, timeoutMillis);
         }
         // If no answer is missing, the last one came while it could not end the lookup, as with an unverified clock.
         boolean asksAll = rolledBack
                 || groups.getMembers().stream()
                         .allMatch(member -> tally.isAnswerCounted(groups, member) || tally.isProvenFaulty(member));
         // A last relay fetches only the first attachments that are offered, so fast Sybils can displace the seniors'
-        // record.
-        boolean seniorsOnly = attempt.index() % 2 == 0
+        // record. Lost attempts do not count, or a broken tunnel could take every turn of one kind.
+        boolean seniorsOnly = responseCount % 2 == 0
                 && QuorumPolicy.getHonestQuorum(groups.senior()).isMet(tally::hasUnbackedClaim);
         List<Contact> targets = (seniorsOnly ? groups.senior() : groups.getMembers())
                 .stream()
@@ -70,14 +72,15 @@ final class DirectLookup {
                 targets,
                 false,
                 rules,
-                needsSeveralCopies(attempt, groups) ? Request.MAX_ATTACHMENTS : 1,
-                getFanOutTimeoutMillis(attempt));
+                needsSeveralCopies(attempt, groups, congested) ? Request.MAX_ATTACHMENTS : 1,
+                timeoutMillis);
     }
 
     /** Several copies of the record defeat replicas that send useless ones, but a thin or busy path drops a response of that size. */
-    private boolean needsSeveralCopies(Attempt attempt, ReplicaGroups groups) {
-        boolean hasOneCopyFailed =
-                state == State.ALL_MISSING || groups.getMembers().stream().anyMatch(tally::isProvenFaulty);
+    private boolean needsSeveralCopies(Attempt attempt, ReplicaGroups groups, boolean congested) {
+        // Under congestion, a copy that has not arrived is more likely queued than withheld.
+        boolean hasOneCopyFailed = (state == State.ALL_MISSING && !congested)
+                || groups.getMembers().stream().anyMatch(tally::isProvenFaulty);
         return hasOneCopyFailed
                 && tally.getReplies().findOverloadResult(groups).isEmpty()
                 && (attempt.index() >= MAX_SINGLE_COPY_ATTEMPT_COUNT || hasClosestGroupAnswered(groups));
@@ -85,11 +88,12 @@ final class DirectLookup {
 
     void handleResponse(Attempt attempt, Response response) {
         tally.recordResponse(attempt, response);
+        responseCount++;
         state = state == State.FIRST_QUORUM ? State.MISSING_QUORUM : State.ALL_MISSING;
     }
 
     /** Lists the witnesses and the closest group as spares, which leaves the choice among them to the last relay. */
-    private @Nullable Request createFirstRequest(Attempt attempt, ReplicaGroups groups) {
+    private @Nullable Request createFirstRequest(Attempt attempt, ReplicaGroups groups, int timeoutMillis) {
         List<Contact> witnesses = groups.getWitnesses();
         List<Contact> targets = new ArrayList<>(witnesses);
         for (Contact member : groups.closest()) {
@@ -100,11 +104,7 @@ final class DirectLookup {
         targets.removeIf(member -> !attempt.canReach(member));
         List<Quorum> quorums = QuorumPolicy.getConfirmedReadQuorums(groups);
         return createQueries(
-                targets,
-                true,
-                CompletionRules.create(targets, quorums, member -> false),
-                1,
-                getFanOutTimeoutMillis(attempt));
+                targets, true, CompletionRules.create(targets, quorums, member -> false), 1, timeoutMillis);
     }
 
     /** A replica with an unbacked claim may be lying, so one more reply is awaited, unless that needs every target. */
@@ -139,13 +139,15 @@ final class DirectLookup {
     }
 
     /** A last relay awaits silent replicas for less time if its response would otherwise miss the lookup's deadline. */
-    private static int getFanOutTimeoutMillis(Attempt attempt) {
+    private static int getFanOutTimeoutMillis(Attempt attempt, boolean congested) {
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         long slowRoundTripMillis = roundTripMillis * 3 / 2;
         long availableMillis = attempt.deadlineMillis() - attempt.startMillis() - slowRoundTripMillis;
         // The tunnel's three links take about as long as a query, the pull of its attachment, and one retransmission.
         long minTimeoutMillis = Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, roundTripMillis);
-        long timeoutMillis = Math.max(minTimeoutMillis, Math.min(slowRoundTripMillis, availableMillis));
+        // A query and its pull each pass the queues of the last relay and of the replica. A timeout would waste both.
+        long usualTimeoutMillis = Math.max(slowRoundTripMillis, congested ? 2 * MIN_FAN_OUT_TIMEOUT_MILLIS : 0);
+        long timeoutMillis = Math.max(minTimeoutMillis, Math.min(usualTimeoutMillis, availableMillis));
         return (int) Math.min(timeoutMillis, Request.MAX_TIMEOUT_MILLIS);
     }
 }

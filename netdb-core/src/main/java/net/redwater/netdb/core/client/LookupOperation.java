@@ -123,7 +123,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
             }
         }
         state = State.ASKING_REPLICAS;
-        return direct.createRequest(attempt, groups, rolledBack);
+        return direct.createRequest(attempt, groups, rolledBack, context.lane().isCongested());
     }
 
     /** A direct response is late mostly because replicas are, and a hedge would ask the same ones (journal/hedges.md). */

@@ -137,21 +137,13 @@ final class SentAttempts {
         return !pool.getTunnels().contains(getLatest().attempt.tunnel());
     }
 
-    /**
-     * Returns the first tunnel among those that have the least in common with earlier attempts. If {@code includesWithheld},
-     * each tunnel that the pool withholds gets one attempt.
-     */
+    /** Returns the first tunnel among those that have the least in common with earlier attempts. */
     @Nullable
-    Tunnel selectTunnel(boolean includesWithheld) {
-        List<Tunnel> unusedTunnels = includesWithheld
-                ? pool.getAllTunnels().stream()
-                        .filter(tunnel -> !hasUsed(tunnel))
-                        .toList()
-                : List.of();
+    Tunnel selectTunnel(boolean afterLoss) {
         Tunnel selected = null;
         int selectedPenalty = Integer.MAX_VALUE;
         int selectedLoad = 0;
-        for (Tunnel tunnel : unusedTunnels.isEmpty() ? pool.getTunnels() : unusedTunnels) {
+        for (Tunnel tunnel : afterLoss ? getCandidatesAfterLoss() : pool.getTunnels()) {
             int penalty = 0;
             for (SentAttempt sent : attempts) {
                 penalty += sent.getPenalty(tunnel) + (shareFloodfillFirstHop(sent.attempt.tunnel(), tunnel) ? 1 : 0);
@@ -164,6 +156,16 @@ final class SentAttempts {
             }
         }
         return selected;
+    }
+
+    /** The pool may not have noticed yet that its best tunnel is broken. So each tunnel gets one attempt, and then all working ones take turns. */
+    private List<Tunnel> getCandidatesAfterLoss() {
+        List<Tunnel> allTunnels = pool.getAllTunnels();
+        List<Tunnel> offeredTunnels = pool.getTunnels();
+        boolean areAllUsed = allTunnels.stream().allMatch(this::hasUsed);
+        return allTunnels.stream()
+                .filter(tunnel -> areAllUsed ? tunnel.isWorking() || offeredTunnels.contains(tunnel) : !hasUsed(tunnel))
+                .toList();
     }
 
     /** A relay that stalls probes inflates its tunnel's round trip, and would otherwise leave time for few attempts. */

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ class SentAttemptsTest {
         List<Tunnel> tunnels =
                 IntStream.range(0, 5).mapToObj(SentAttemptsTest::createTunnel).toList();
         ReadyMembership membership = () -> FloodfillTable.of(List.of());
-        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels), membership);
+        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels, tunnels), membership);
         Contact target = new Contact(new RecordKey(9, 0, 0, 0), new byte[32], Endpoint.ofIpv4(1, 1));
         Request request =
                 new Request(Request.Target.createAll(List.of(target), new byte[1]), List.of(), 0, null, false, 600);
@@ -45,20 +46,40 @@ class SentAttemptsTest {
         List<Tunnel> tunnels = List.of(createTunnel(1, 2, 3), createTunnel(1, 2, 4), createTunnel(4, 1, 2));
         Contact firstHop = new Contact(tunnels.get(0).getRelayKeys().get(0), new byte[32], Endpoint.ofIpv4(1, 1));
         ReadyMembership membership = () -> FloodfillTable.of(List.of(new Floodfill(firstHop, 0)));
-        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels), membership);
+        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels, tunnels), membership);
 
         attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0));
 
         assertThat(attempts.selectTunnel(false)).isEqualTo(tunnels.get(2));
     }
 
-    private static Tunnel createTunnel(int... positions) {
-        return new RespondingTunnel(Arrays.stream(positions)
-                .mapToObj(position -> new RecordKey(position, 0, 0, 0))
-                .toList());
+    @Test
+    void afterALossAWithheldWorkingTunnelTakesTurnsWithTheOfferedOne() {
+        Tunnel offered = createTunnel(1, 2, 3);
+        Tunnel withheld = createTunnel(4, 5, 6);
+        Tunnel silent = new RespondingTunnel(List.of(new RecordKey(7, 0, 0, 0)), false);
+        ReadyMembership membership = () -> FloodfillTable.of(List.of());
+        SentAttempts attempts =
+                new SentAttempts(new FixedPool(List.of(offered), List.of(offered, withheld, silent)), membership);
+
+        List<Tunnel> selectedTunnels = new ArrayList<>();
+        for (int index = 0; index < 7; index++) {
+            selectedTunnels.add(attempts.selectTunnel(true));
+            attempts.addAttempt(new Attempt(index, selectedTunnels.get(index), 0, 0));
+        }
+
+        assertThat(selectedTunnels).containsExactly(offered, withheld, silent, offered, withheld, offered, withheld);
     }
 
-    private record RespondingTunnel(List<RecordKey> getRelayKeys) implements Tunnel {
+    private static Tunnel createTunnel(int... positions) {
+        return new RespondingTunnel(
+                Arrays.stream(positions)
+                        .mapToObj(position -> new RecordKey(position, 0, 0, 0))
+                        .toList(),
+                true);
+    }
+
+    private record RespondingTunnel(List<RecordKey> getRelayKeys, boolean isWorking) implements Tunnel {
         @Override
         public long getRoundTripMillis() {
             return 0;
@@ -71,7 +92,7 @@ class SentAttemptsTest {
         }
     }
 
-    private record FixedPool(List<Tunnel> getTunnels) implements TunnelPool {
+    private record FixedPool(List<Tunnel> getTunnels, List<Tunnel> getAllTunnels) implements TunnelPool {
         @Override
         public Cancellable addDemand(Runnable listener) {
             return Cancellable.NONE;

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -11,11 +12,15 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lookups through tunnels that lose requests, and whose round trip leaves time for 5 sequential attempts. */
 class FastHedgingTest {
@@ -26,6 +31,8 @@ class FastHedgingTest {
     private final DirectoryClient client = fixture.clientRouter.factory.createClient("reader", pool);
     private final List<Tunnel> requestTunnels = new ArrayList<>();
     private final List<Integer> fanOutTimeoutsMillis = new ArrayList<>();
+    private final List<Integer> attachmentLimits = new ArrayList<>();
+    private long roundTripMillis = 1_200;
     private Predicate<Tunnel> deliveryFilter = tunnel -> false;
 
     @BeforeEach
@@ -103,6 +110,49 @@ class FastHedgingTest {
     }
 
     @Test
+    void congestedIdentitySendsNoAttemptWhoseResponseWouldMissTheDeadline() {
+        fixture.tunnelsRefusing.set(true);
+        List<Long> attemptTimesMillis = new ArrayList<>();
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+        deliveryFilter =
+                tunnel -> attemptTimesMillis.add(fixture.network.getScheduler().getMonotonicMillis() - startMillis);
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Busy.class);
+        assertThat(Collections.max(attemptTimesMillis)).isBetween(6_000L, 9_300 - roundTripMillis);
+    }
+
+    @Test
+    void congestionDoublesTheShortestFanOutTimeout() {
+        roundTripMillis = 100;
+        fixture.tunnelsRefusing.set(true);
+        deliveryFilter = tunnel -> true;
+
+        awaitLookup();
+
+        assertThat(fanOutTimeoutsMillis).startsWith(600, 1_200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missingRecordIsRequestedInSeveralCopiesOnlyWithoutCongestion(boolean congested) {
+        deliveryFilter = tunnel -> {
+            fixture.tunnelsRefusing.set(congested && requestTunnels.size() % 2 == 1);
+            return true;
+        };
+        fixture.getClosest()
+                .forEach(replica -> replica.handlerOverrides.put(
+                        RequestType.LOOKUP,
+                        request -> request.reply(
+                                new DirectoryReply.Answer(new VersionStamp(1, 1), fixture.getWallMillis()).encode(),
+                                null)));
+
+        awaitLookup();
+
+        assertThat(attachmentLimits).hasSizeGreaterThan(5);
+        assertThat(attachmentLimits.contains(Request.MAX_ATTACHMENTS)).isEqualTo(!congested);
+    }
+
+    @Test
     void lastingLossExhaustsTheBudget() {
         for (int index = 0; index < 5; index++) {
             awaitLookup();
@@ -165,7 +215,12 @@ class FastHedgingTest {
 
         @Override
         public long getRoundTripMillis() {
-            return 1_200;
+            return roundTripMillis;
+        }
+
+        @Override
+        public boolean isWorking() {
+            return pool.getTunnels().contains(this);
         }
 
         @Override
@@ -177,6 +232,7 @@ class FastHedgingTest {
         public Cancellable send(Request request, Consumer<Response> callback) {
             requestTunnels.add(this);
             fanOutTimeoutsMillis.add(request.timeoutMillis());
+            attachmentLimits.add(request.attachmentLimit());
             return deliveryFilter.test(this)
                     ? fixture.clientRouter.getTunnels().get(0).send(request, callback)
                     : Cancellable.NONE;
