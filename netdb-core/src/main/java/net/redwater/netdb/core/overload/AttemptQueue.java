@@ -22,10 +22,10 @@ public final class AttemptQueue {
     private static final double MAX_PRESSURE_DECREASE_FRACTION = 0.5;
 
     /**
-     * Once the oldest call has used half of its time, or with a backlog of this many round trips, the newest call goes first. Otherwise
+     * Once the oldest call has this age, or with a backlog of this many round trips, the newest call goes first. Otherwise
      * every call of a lasting backlog would use up its time in the queue.
      */
-    private static final long MAX_FIFO_AGE_MILLIS = 4650;
+    private static final long MAX_FIFO_AGE_MILLIS = 2500;
 
     private static final int MAX_FIFO_ROUND_TRIP_COUNT = 4;
 

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
@@ -26,12 +27,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FastHedgingTest {
     private static final int SEQUENTIAL_ATTEMPT_COUNT = 5;
 
-    private final DirectoryFixture fixture = new DirectoryFixture(8);
+    private DirectoryFixture fixture = new DirectoryFixture(8);
     private final LossyPool pool = new LossyPool();
-    private final DirectoryClient client = fixture.clientRouter.factory.createClient("reader", pool);
+    private DirectoryClient client = fixture.clientRouter.factory.createClient("reader", pool);
     private final List<Tunnel> requestTunnels = new ArrayList<>();
     private final List<Integer> fanOutTimeoutsMillis = new ArrayList<>();
     private final List<Integer> attachmentLimits = new ArrayList<>();
+    private final List<Integer> targetCounts = new ArrayList<>();
     private long roundTripMillis = 1_200;
     private Predicate<Tunnel> deliveryFilter = tunnel -> false;
 
@@ -139,17 +141,27 @@ class FastHedgingTest {
             fixture.tunnelsRefusing.set(congested && requestTunnels.size() % 2 == 1);
             return true;
         };
-        fixture.getClosest()
-                .forEach(replica -> replica.handlerOverrides.put(
-                        RequestType.LOOKUP,
-                        request -> request.reply(
-                                new DirectoryReply.Answer(new VersionStamp(1, 1), fixture.getWallMillis()).encode(),
-                                null)));
+        withholdRecord();
 
         awaitLookup();
 
         assertThat(attachmentLimits).hasSizeGreaterThan(5);
         assertThat(attachmentLimits.contains(Request.MAX_ATTACHMENTS)).isEqualTo(!congested);
+    }
+
+    @Test
+    void deliveredAttemptsAlternateTheirTargetsAlthoughEveryOtherOneIsLost() {
+        fixture = new DirectoryFixture(24);
+        client = fixture.clientRouter.factory.createClient("reader", pool);
+        withholdRecord();
+        List<Integer> deliveredTargetCounts = new ArrayList<>();
+        deliveryFilter = tunnel ->
+                targetCounts.size() % 2 == 1 && deliveredTargetCounts.add(targetCounts.get(targetCounts.size() - 1));
+
+        awaitLookup();
+
+        assertThat(deliveredTargetCounts.get(1)).isGreaterThan(ReplicaGroups.GROUP_SIZE);
+        assertThat(deliveredTargetCounts.get(2)).isEqualTo(ReplicaGroups.GROUP_SIZE);
     }
 
     @Test
@@ -169,6 +181,14 @@ class FastHedgingTest {
         lastingLossExhaustsTheBudget();
 
         tunnelBuiltJustBeforeTheTimeoutIsUsedBeforeItsProbeReturns();
+    }
+
+    private void withholdRecord() {
+        byte[] answer = new DirectoryReply.Answer(new VersionStamp(1, 1), fixture.getWallMillis()).encode();
+        fixture.floodfills
+                .values()
+                .forEach(replica ->
+                        replica.handlerOverrides.put(RequestType.LOOKUP, request -> request.reply(answer, null)));
     }
 
     private OperationResult awaitLookup() {
@@ -232,6 +252,7 @@ class FastHedgingTest {
         public Cancellable send(Request request, Consumer<Response> callback) {
             requestTunnels.add(this);
             fanOutTimeoutsMillis.add(request.timeoutMillis());
+            targetCounts.add(request.targets().size());
             attachmentLimits.add(request.attachmentLimit());
             return deliveryFilter.test(this)
                     ? fixture.clientRouter.getTunnels().get(0).send(request, callback)

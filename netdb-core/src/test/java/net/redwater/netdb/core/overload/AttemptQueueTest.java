@@ -183,7 +183,7 @@ class AttemptQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 0, 8", "20, 4000, 8", "20, 4650, 19", "100, 0, 99"})
+    @CsvSource({"20, 0, 8", "20, 2500, 19", "100, 0, 99"})
     void oldestCallGoesFirstUnlessTheBacklogIsOldOrLong(int ticketCount, long waitMillis, int expectedIndex) {
         List<AttemptQueue.Ticket> tickets = submitTickets(lane, ticketCount);
         network.getScheduler().advanceTime(waitMillis);
