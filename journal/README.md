@@ -48,6 +48,7 @@ each decision; [docs](../docs) has the current ones.
 
 - [One admission controller, and refusal at the origin](admission.md)
 - [Admission under overload](overload-admission.md)
+- [How many bandwidth classes](bandwidth-classes.md)
 - [Surviving a surge of lookups and publishes](surge.md)
 - [What a publish costs, and what a failing one may cost](publish-cost.md)
 - [Batched attestation](batched-attestation.md)
@@ -132,6 +133,7 @@ each decision; [docs](../docs) has the current ones.
 - [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)
 - [A checker that fails every wrong answer](stricter-checker.md)
 - [Publishes and relays under overload](deferred-publishes.md)
+- [Why publishes failed in and after surges](store-surges.md)
 - [Overlapping publishes, and the builds that they need](overlapping-publishes.md)
 - [Pacing repairs](repair-pacing.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)

@@ -108,3 +108,5 @@ They ended the proxies' rounds in the same way, and each proxy delivered two att
 
 We had twice corrected the client for this symptom, first its guess and then its [fallback](replaced-tests.md#the-fallback-from-proxies), and neither reached the cause. A proxy now
 uses its second round for the other seniors if only juniors have refused. Its cost in a crowd was not measured; there seniors usually refuse too.
+
+That round has since been merged with the one after invalid replies: either is a round that ended early without a quorum, and without a sign of overload.

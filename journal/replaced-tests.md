@@ -419,3 +419,8 @@ None excuses an answer. Each has tests of both sides, and no former assertion ch
 | 2017580 (promise 3) | Steps of +1 h and -1 h cancelled on a publisher's system clock, and most floodfills kept it an hour ahead. No replica may copy that version. | Dates a publish by the forward steps that overlap it, if its router shares a majority's error. |
 | 3136716 | A publisher that was 25 s ahead with most floodfills inherited the date of an earlier step of 90 s. It must not shorten that record's life, and a reader with a right clock must refuse it. | Lets a future-dated predecessor excuse a failed lookup while the service's newest save is itself dated beyond the skew. |
 | 3421195 | A rollback of all floodfills lost the newest save. Its predecessor had expired only by the reader's system clock, which was 50 s ahead. | Excuses `UNAVAILABLE` for an ambiguous expiry also if the newest save is lost, outside promise 1's precondition. |
+
+## The test of yielding classes
+
+`LoadControlTest.floodsDoNotBorrowBetweenBurstsOfRefusedLookups` is deleted with [the rule that it tested](bandwidth-classes.md). `StoreOverloadTest` and
+`replicationTakesTheSpareBandwidthButNoReservation` still require that stores do not displace lookups, and are unchanged.
