@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
+import java.util.List;
+import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
 import org.junit.jupiter.api.Test;
 
 class ClockOffsetTest {
@@ -38,5 +40,14 @@ class ClockOffsetTest {
 
     private long getOffsetMillis() {
         return plainRouter.getMembership().getStatus().clockOffsetMillis().orElseThrow();
+    }
+
+    @Test
+    void evenSplitOfTheSamplesSelectsTheLaterClocks() {
+        ClockOffsetEstimator estimator = new ClockOffsetEstimator();
+
+        List.of(0L, 0L, 0L, 50_000L, 50_000L, 50_000L).forEach(estimator::addPollSample);
+
+        assertThat(estimator.getMedianMillis()).hasValue(0);
     }
 }

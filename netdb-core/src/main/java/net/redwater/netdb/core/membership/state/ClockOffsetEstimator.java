@@ -50,7 +50,8 @@ public final class ClockOffsetEstimator {
         offsets[0] = offsetMillis;
         long[] sortedOffsets = offsets.clone();
         Arrays.sort(sortedOffsets);
-        int medianIndex = sortedOffsets.length / 2;
+        // Of two middle clocks the later counts, because a restarted replica drops a query that is dated behind.
+        int medianIndex = (sortedOffsets.length - 1) / 2;
         // The rank of the true median in a sample of n has a standard deviation of sqrt(n) / 2.
         int lowerBoundIndex = Math.max(0, medianIndex - (int) (1.5 * Math.sqrt(sortedOffsets.length)));
         medianMillis = sortedOffsets[medianIndex];
