@@ -462,6 +462,22 @@ class SharedClockErrorTest {
                         .isEqualTo(network.getTimeMillis()));
     }
 
+    @Test
+    void publisherWhoseClockIsCorrectedFirstDoesNotSupersedeItsRecordWithAnExpiredOne() {
+        SimulatedRouter publisher = network.getRouter(20);
+        stepClocks(floodfills, -15 * MINUTE_MILLIS);
+        publisher.stepClock(-15 * MINUTE_MILLIS);
+        network.advanceTime(10_000);
+        publisher.stepClock(15 * MINUTE_MILLIS);
+        network.advanceTime(5000);
+
+        publisher.publish(service, network.createRecord());
+        stepClocks(floodfills, 15 * MINUTE_MILLIS);
+        network.advanceTime(10_000);
+
+        assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Found.class);
+    }
+
     /** Each step leaves the floodfills within the skew of the reader, and together they exceed it. */
     @Test
     void queriesAreDatedByAMedianThatTheReaderHasRefused() {

@@ -170,6 +170,26 @@ class ToleratedClockErrorTest {
                 .isInstanceOf(OperationResult.Saved.class);
     }
 
+    /** Too few floodfills reply for a confirmation, and they dispute the corrected clocks. */
+    @Test
+    void routersThatKeepAToleratedErrorLeaveItSecondsAfterTheFloodfills() {
+        List<SimulatedRouter> early = network.getRouters().subList(16, 20);
+        List<SimulatedRouter> paused = network.getRouters().subList(5, 12);
+        stepOtherClocks(-50_000);
+        network.advanceTime(30_000);
+        paused.forEach(floodfill -> floodfill.setPaused(true));
+        early.forEach(router -> router.stepClock(50_000));
+        assertThat(early).noneMatch(router -> router.getNode().getClock().isVerified());
+        network.advanceTime(2500);
+
+        stepFloodfillClocks(50_000);
+        paused.forEach(floodfill -> floodfill.setPaused(false));
+        network.advanceTime(4000);
+
+        assertThat(early)
+                .allMatch(router -> router.getNode().getClock().getWallTimeMillis() == network.getTimeMillis());
+    }
+
     /** Returns a service whose record is dated 45 s ahead. */
     private ServiceIdentity publishDuringForwardStep() {
         ServiceIdentity service = network.createService();

@@ -149,7 +149,6 @@ public final class ClockVerifier {
         OptionalLong adjustment = comparison.findAdjustment(systemAdjustmentMillis);
         if (!clock.isVerified()
                 && !comparison.confirmsAdjustment(systemAdjustmentMillis)
-                && !comparison.confirmsAdjustment(0)
                 && formerComparison.confirmsAdjustment(systemAdjustmentMillis)) {
             // A router that had verified this time before the peers' steps would have kept it too.
             adjustClock(formerComparison, systemAdjustmentMillis, replies);
@@ -291,7 +290,7 @@ public final class ClockVerifier {
     private void scheduleCorrectionCheck() {
         long jumpMillis = clock.getRecentAdjustmentMillis(getRetentionMillis());
         if (clock.getDisputedOffsetMillis() != 0
-                || Math.min(Math.abs(jumpMillis), Math.abs(clock.getCorrectionMillis())) > getMaxSkewMillis()) {
+                || Math.min(Math.abs(jumpMillis), Math.abs(clock.getCorrectionMillis())) > getMaxSkewMillis() / 2) {
             correctionTimer.setDeadline(clock.getMonotonicMillis() + CORRECTION_CHECK_INTERVAL_MILLIS);
         }
     }
