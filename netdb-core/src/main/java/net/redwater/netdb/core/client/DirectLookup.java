@@ -18,6 +18,9 @@ final class DirectLookup {
 
     private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
 
+    /** A query and its pull each pass two queues. The tunnel's round trip then measures other queues, and is no estimate of theirs. */
+    private static final long CONGESTED_FAN_OUT_TIMEOUT_MILLIS = 2 * MIN_FAN_OUT_TIMEOUT_MILLIS;
+
     /** Overloaded replicas omit most refusals, so the first attempts take missing answers for overload too. */
     private static final int MAX_SINGLE_COPY_ATTEMPT_COUNT = 3;
 
@@ -145,9 +148,9 @@ final class DirectLookup {
         long availableMillis = attempt.deadlineMillis() - attempt.startMillis() - slowRoundTripMillis;
         // The tunnel's three links take about as long as a query, the pull of its attachment, and one retransmission.
         long minTimeoutMillis = Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, roundTripMillis);
-        // A query and its pull each pass the queues of the last relay and of the replica. A timeout would waste both.
-        long usualTimeoutMillis = Math.max(slowRoundTripMillis, congested ? 2 * MIN_FAN_OUT_TIMEOUT_MILLIS : 0);
-        long timeoutMillis = Math.max(minTimeoutMillis, Math.min(usualTimeoutMillis, availableMillis));
-        return (int) Math.min(timeoutMillis, Request.MAX_TIMEOUT_MILLIS);
+        long maxTimeoutMillis = congested
+                ? CONGESTED_FAN_OUT_TIMEOUT_MILLIS
+                : Math.min(Request.MAX_TIMEOUT_MILLIS, Math.max(minTimeoutMillis, slowRoundTripMillis));
+        return (int) Math.min(maxTimeoutMillis, Math.max(minTimeoutMillis, availableMillis));
     }
 }
