@@ -29,7 +29,10 @@ final class UplinkRateEstimator {
     private static final long MAX_BASELINE_AGE_MILLIS = 120_000;
 
     /** A decrease is sized to drain the queue in this time. */
-    private static final double DRAIN_MILLIS = 1500;
+    private static final long DRAIN_MILLIS = 1500;
+
+    /** The estimate once the queue has drained, relative to the rate of the link. */
+    private static final double DRAINED_LINK_FRACTION = 0.85;
 
     /** The estimate doubles this long after a decrease, and ever faster. It needs no samples for that, which may be rare. */
     private static final double DOUBLING_MILLIS = 12_000;
@@ -52,6 +55,7 @@ final class UplinkRateEstimator {
     private final Map<Endpoint, Baseline> baselines = new HashMap<>();
     private final Set<Endpoint> windowPeers = new HashSet<>();
     private double decreasedBytesPerMilli;
+    private double drainedBytesPerMilli;
     private double provenBytesPerMilli;
     private double candidateBytesPerMilli;
     private int similarWindowCount;
@@ -84,7 +88,9 @@ final class UplinkRateEstimator {
             return limitBytesPerMilli;
         }
         double elapsed = (double) (nowMillis - decreasedAtMillis) / DOUBLING_MILLIS;
-        return Math.min(limitBytesPerMilli, decreasedBytesPerMilli * (1 + elapsed * elapsed * elapsed * elapsed));
+        double baseBytesPerMilli =
+                nowMillis - decreasedAtMillis > DRAIN_MILLIS ? drainedBytesPerMilli : decreasedBytesPerMilli;
+        return Math.min(limitBytesPerMilli, baseBytesPerMilli * (1 + elapsed * elapsed * elapsed * elapsed));
     }
 
     void recordSentBytes(int byteCount, long nowMillis) {
@@ -133,6 +139,10 @@ final class UplinkRateEstimator {
             similarWindowCount = 0;
         }
         similarWindowCount++;
+        // A delay of the peers is constant, so a delay that grows is evident one window sooner.
+        boolean isGrowing = queueMillis > previousQueueMillis;
+        // The queue has kept growing between the previous window's datagrams and the decrease that they caused.
+        boolean followsDecrease = previousWindowEndMillis == decreasedAtMillis;
         if (!queued) {
             // A queue shows a round trip after the rate that has caused it, so a rate is proven by the windows after
             // it.
@@ -142,18 +152,21 @@ final class UplinkRateEstimator {
                         : Math.max(provenBytesPerMilli, Math.min(candidateBytesPerMilli, sentBytesPerMilli));
                 candidateBytesPerMilli = sentBytesPerMilli;
             }
-        } else if (queueMillis >= previousQueueMillis - MAX_QUEUE_MILLIS / 3
+        } else if (!followsDecrease
+                && queueMillis >= previousQueueMillis - MAX_QUEUE_MILLIS / 3
                 && sentBytesPerMilli > MIN_BYTES_PER_MILLI
-                && (similarWindowCount >= MIN_WINDOW_COUNT || getBytesPerMilli(nowMillis) < limitBytesPerMilli)) {
+                && (similarWindowCount >= (isGrowing ? MIN_WINDOW_COUNT - 1 : MIN_WINDOW_COUNT)
+                        || getBytesPerMilli(nowMillis) < limitBytesPerMilli)) {
             double currentBytesPerMilli = getBytesPerMilli(nowMillis);
             // A queue grows at the fraction by which the rate exceeds that of the link.
-            double growthFraction = (double) Math.max(0, queueMillis - Math.max(0, previousQueueMillis))
+            double growthFraction = (double) (queueMillis - Math.max(0, previousQueueMillis))
                     / (double) (nowMillis - previousWindowEndMillis);
             double linkBytesPerMilli = Math.min(currentBytesPerMilli, sentBytesPerMilli) / (1 + growthFraction);
             double drainingBytesPerMilli = linkBytesPerMilli / (1 + (double) queueMillis / DRAIN_MILLIS);
             decreasedBytesPerMilli = Math.min(
                     currentBytesPerMilli,
                     Math.max(drainingBytesPerMilli, Math.max(MIN_BYTES_PER_MILLI, provenBytesPerMilli)));
+            drainedBytesPerMilli = Math.max(decreasedBytesPerMilli, DRAINED_LINK_FRACTION * linkBytesPerMilli);
             provenBytesPerMilli *= PROVEN_RATE_DECAY;
             decreasedAtMillis = nowMillis;
         }

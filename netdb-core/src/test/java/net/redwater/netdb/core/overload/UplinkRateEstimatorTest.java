@@ -38,6 +38,14 @@ class UplinkRateEstimatorTest {
     }
 
     @Test
+    void linkIsBusyAgainSoonAfterItsFirstQueueHasDrained() {
+        runLoad(10, 64, 10_000);
+        runLoad(100, 64, 5_000);
+
+        assertThat(runLoad(100, 64, 5_000).utilization()).isGreaterThan(0.8);
+    }
+
+    @Test
     void estimateReturnsToTheLimitWhenTheLinkRecovers() {
         runLoad(10, 64, 10_000);
         runLoad(200, 64, 15_000);
