@@ -122,6 +122,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                         .addSample(context.getNetRoundTripMillis(pending.sentMillis + frame.delayMillis()));
             }
             monitor.recordAnswer(frame);
+            if (pending != null) {
+                monitor.resumeTimeout(pending.sentMillis + frame.delayMillis());
+            }
         }
         if (pending != null) {
             switch (frame.type()) {

@@ -48,6 +48,8 @@ final class TunnelMonitor {
     private long deadlineMillis;
     private boolean deadlineExtended;
     private long lastAnswerMillis;
+    private long lastRequestMillis = FirstHop.NEVER;
+    private long lastRequestTimeoutMillis;
     private long congestionEndMillis = Long.MIN_VALUE;
     private long unreliabilityEndMillis = Long.MIN_VALUE;
     private int refusalCount = MAX_REFUSAL_COUNT - 1;
@@ -104,8 +106,21 @@ final class TunnelMonitor {
 
     /** Called for each request, which the last relay answers within {@code receiptDelayMillis}. */
     void expectAnswer(long receiptDelayMillis) {
+        lastRequestMillis = getNowMillis();
+        lastRequestTimeoutMillis = getRoundTripBoundMillis() + receiptDelayMillis + TIMER_MARGIN_MILLIS;
         if (timeout != Timeout.ANSWER) {
-            setTimeout(Timeout.ANSWER, getRoundTripBoundMillis() + receiptDelayMillis + TIMER_MARGIN_MILLIS);
+            setTimeout(Timeout.ANSWER, lastRequestTimeoutMillis);
+        }
+    }
+
+    /**
+     * Follows {@link #recordAnswer} for a frame that the last relay has sent before any request after {@code coveredMillis} reached it.
+     * Such a request still has its receipt due. The frame's arrival time must agree, since a retransmission may have delayed its own request.
+     */
+    void resumeTimeout(long coveredMillis) {
+        long sendMillis = Math.max(coveredMillis, getNowMillis() - roundTrip.getCurrentMillis());
+        if (!lossy && sendMillis + TIMER_MARGIN_MILLIS < lastRequestMillis) {
+            setTimeout(Timeout.ANSWER, lastRequestMillis + lastRequestTimeoutMillis - getNowMillis());
         }
     }
 

@@ -109,6 +109,35 @@ class TunnelUpkeepTest {
     }
 
     @Test
+    void answerToAnEarlierRequestDoesNotEndTheTimeoutOfALaterOne() {
+        Tunnel tunnel = pool.getTunnels().get(0);
+        // Links without slack report no stall.
+        fixture.scheduler.setLagMillis(10);
+        sendRequests(5);
+        tunnel.send(fixture.createRequest(), response -> fixture.network.setLossProbability(1));
+        fixture.scheduler.advanceTime(6 * DELAY_MILLIS);
+
+        tunnel.send(fixture.createRequest(), response -> {});
+        fixture.scheduler.advanceTime(1_200);
+
+        assertThat(tunnel.isWorking()).isFalse();
+    }
+
+    @Test
+    void overlappingRequestsToASilentFloodfillCauseNoProbe() {
+        Tunnel tunnel = pool.getTunnels().get(0);
+        fixture.floodfill.host.crashProcess();
+        fixture.network.getCapturedDatagrams().clear();
+
+        for (int index = 0; index < 25; index++) {
+            tunnel.send(fixture.createRequest(), response -> {});
+            fixture.scheduler.advanceTime(30L * index);
+        }
+
+        assertThat(fixture.getOriginDatagrams(DatagramType.CELL)).hasSize(25);
+    }
+
+    @Test
     void timeoutNotifiesOperationsAndWithholdsTheTunnelEvenAfterItsLateAnswer() {
         Tunnel tunnel = pool.getTunnels().get(0);
         List<Boolean> offeredAtNotification = new ArrayList<>();
