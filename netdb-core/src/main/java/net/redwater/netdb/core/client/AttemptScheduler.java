@@ -99,6 +99,9 @@ final class AttemptScheduler {
     private long dueMillis;
     private long deadlineMillis;
 
+    /** From then on the latest attempt of a lookup may be hedged because time runs out. */
+    private long deadlineHedgeMillis = DeadlineTimer.NEVER;
+
     /** Whether an attempt was refused, so that overload is the likely cause of any silence. */
     private boolean refused;
 
@@ -143,10 +146,6 @@ final class AttemptScheduler {
     /** Returns whether, in addition, the pool offers no tunnel that has not responded, or as many have as a full pool has. */
     boolean haveAllTunnelsResponded() {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
-    }
-
-    int getAttemptCount() {
-        return attempts.getCount();
     }
 
     /** Returns the most likely reason for a timeout. */
@@ -194,9 +193,11 @@ final class AttemptScheduler {
         }
     }
 
-    /** A proxy's timeout is several times its usual time. No response is awaited for that long from a withdrawn tunnel. */
+    /** A proxy's timeout is several times its usual time. No response is awaited for that long from a withdrawn tunnel, and after a loss none from a replaced one. */
     private boolean isOverdue(long nowMillis) {
-        return nowMillis >= attempts.getOverdueMillis() || (nowMillis >= dueMillis && attempts.isLatestWithdrawn());
+        return nowMillis >= attempts.getOverdueMillis()
+                || (nowMillis >= dueMillis && attempts.isLatestWithdrawn())
+                || (nowMillis >= attempts.getLossMillis() && attempts.isLatestReplaced());
     }
 
     private void retryAttempt(AttemptQueue.Rank rank) {
@@ -226,29 +227,39 @@ final class AttemptScheduler {
     }
 
     private boolean tryHedge(long nowMillis) {
-        boolean lost = nowMillis >= attempts.getLossMillis();
-        boolean isDue = lost || attempts.isLatestWithdrawn() || nowMillis >= dueMillis;
-        if (!isDue || refused || !hasSlack(lost)) {
+        Evidence evidence = findEvidence(nowMillis);
+        Tunnel tunnel = evidence == null ? null : selectTunnel(evidence != Evidence.DELAY);
+        if (evidence == null || tunnel == null) {
             return false;
         }
-        Tunnel tunnel = selectTunnel(lost);
-        if (tunnel == null || (lost && attempts.hasUsed(tunnel) && nowMillis < getRepeatMillis())) {
-            return false;
+        if (evidence == Evidence.LOSS && !attempts.hasUsed(tunnel)) {
+            evidence = Evidence.LOSS_AND_NEW_TUNNEL;
         }
-        Evidence evidence =
-                !lost ? Evidence.DELAY : attempts.hasUsed(tunnel) ? Evidence.LOSS : Evidence.LOSS_AND_NEW_TUNNEL;
-        if (!context.hedgeBudget().tryAcquireToken(evidence)) {
+        if ((evidence == Evidence.LOSS && nowMillis < getRepeatMillis())
+                || !context.hedgeBudget().tryAcquireToken(evidence)) {
             return false;
         }
         sendAttempt(tunnel);
         return true;
     }
 
-    /** After a loss only this router's own queues count, or a relay that loses some attempts and refuses others could prevent hedges. */
-    private boolean hasSlack(boolean lost) {
-        return lost
-                ? context.admission().mayStart(Priority.OPTIONAL)
-                : context.lane().hasSlack();
+    /** Returns the strongest reason for a hedge that the signs of congestion allow, or null. */
+    private @Nullable Evidence findEvidence(long nowMillis) {
+        // Only this router's own queues count, or a relay that loses some attempts and refuses others could prevent
+        // hedges.
+        if (nowMillis >= attempts.getLossMillis()
+                && !refused
+                && context.admission().mayStart(Priority.OPTIONAL)) {
+            return Evidence.LOSS;
+        }
+        if (nowMillis >= deadlineHedgeMillis
+                && (refused || context.lane().isCongested())
+                && ticket.isRecent()
+                && context.admission().getPressure() == 0) {
+            return Evidence.DEADLINE;
+        }
+        boolean late = nowMillis >= dueMillis || attempts.isLatestWithdrawn();
+        return late && !refused && context.lane().hasSlack() ? Evidence.DELAY : null;
     }
 
     private long getRepeatMillis() {
@@ -258,7 +269,8 @@ final class AttemptScheduler {
     /** Waits until the latest attempt is overdue, or until the next time at which a hedge becomes due. */
     private void setResponseTimer(long nowMillis) {
         long atMillis = attempts.getOverdueMillis();
-        for (long hedgeMillis : new long[] {dueMillis, Math.max(attempts.getLossMillis(), getRepeatMillis())}) {
+        for (long hedgeMillis :
+                new long[] {dueMillis, deadlineHedgeMillis, Math.max(attempts.getLossMillis(), getRepeatMillis())}) {
             atMillis = hedgeMillis > nowMillis ? Math.min(atMillis, hedgeMillis) : atMillis;
         }
         setTimer(atMillis);
@@ -286,6 +298,11 @@ final class AttemptScheduler {
         dueMillis = fanOutMillis.isPresent()
                 ? attempt.startMillis() + roundTripMillis + fanOutMillis.getAsLong()
                 : deadlineMillis;
+        if (settings.rank() == AttemptQueue.Rank.LOOKUP) {
+            deadlineHedgeMillis = Math.max(
+                    deadlineMillis - OPERATION_TIMEOUT_MILLIS / 2,
+                    attempt.startMillis() + Math.max(REPEAT_INTERVAL_MILLIS, roundTripMillis));
+        }
         attempts.sendRequest(
                 attempt,
                 request.withPriority(isUrgent ? settings.firstPriority() : Priority.RETRY),

@@ -17,6 +17,9 @@ final class HedgeBudget {
     enum Evidence {
         /** The latest attempt is late, or the pool has withdrawn its tunnel. A queue causes that too. */
         DELAY(2),
+        /** One of the identity's latest calls has used half of its time. After a surge, it competes with the backlog of all identities. */
+        DEADLINE(8),
+
         /** A tunnel has lost an attempt, and on slow links only 3 sequential ones fit before the deadline. */
         LOSS(16),
         /** In addition, the pool has a tunnel that the operation has not used. */

@@ -56,6 +56,9 @@ final class SentAttempts {
     private final List<SentAttempt> attempts = new ArrayList<>(2);
     private final List<Tunnel> respondingTunnels = new ArrayList<>(2);
 
+    /** The pool's tunnels at the time of the latest attempt. */
+    private List<Tunnel> knownTunnels = List.of();
+
     SentAttempts(TunnelPool pool, MembershipView membership) {
         this.membership = membership;
         this.pool = pool;
@@ -64,6 +67,7 @@ final class SentAttempts {
     void addAttempt(Attempt attempt) {
         assert attempt.index() == attempts.size();
         attempts.add(new SentAttempt(attempt));
+        knownTunnels = pool.getAllTunnels();
     }
 
     void sendRequest(Attempt attempt, Request request, long roundTripMillis, Consumer<Response> callback) {
@@ -135,6 +139,11 @@ final class SentAttempts {
     /** The pool withdraws a broken tunnel long before a response is overdue. */
     boolean isLatestWithdrawn() {
         return !pool.getTunnels().contains(getLatest().attempt.tunnel());
+    }
+
+    /** Returns whether the latest attempt's tunnel does not work, and the pool offers one that has been built since. */
+    boolean isLatestReplaced() {
+        return !getLatest().attempt.tunnel().isWorking() && !knownTunnels.containsAll(pool.getTunnels());
     }
 
     /** Returns the first tunnel among those that have the least in common with earlier attempts. */

@@ -29,6 +29,9 @@ public final class AttemptQueue {
 
     private static final int MAX_FIFO_ROUND_TRIP_COUNT = 4;
 
+    /** The calls that an identity at its planned rate makes in about half of a call's time. */
+    private static final int RECENT_CALL_COUNT = CongestionWindow.INITIAL_SIZE;
+
     /** The timeout of a call that the pacer has admitted. */
     private static final long ADMISSION_MILLIS = 10_000;
 
@@ -84,6 +87,8 @@ public final class AttemptQueue {
 
         /** Until then the pacer has admitted this identity, so that a publish that has built its tunnel continues. */
         private long admittedUntilMillis = Long.MIN_VALUE;
+
+        private long laneCallCount;
 
         private Lane(BooleanSupplier isDeferrable, BooleanSupplier isFirstPublish) {
             this.isDeferrable = isDeferrable;
@@ -148,6 +153,7 @@ public final class AttemptQueue {
         private final long firstCallNumber = callCount++;
         private final long firstCallMillis = getNowMillis();
         private long lastCallNumber = firstCallNumber;
+        private long laneCallNumber;
         private Rank rank = Rank.LOOKUP;
 
         /** Null unless the ticket is waiting. */
@@ -161,6 +167,7 @@ public final class AttemptQueue {
 
         private Ticket(Lane lane) {
             this.lane = lane;
+            laneCallNumber = ++lane.laneCallCount;
         }
 
         /** Runs {@code listener} once this ticket holds a permit, which may be during this call. */
@@ -186,9 +193,15 @@ public final class AttemptQueue {
             return waited;
         }
 
+        /** Returns whether its identity has made few calls since this ticket's last one. */
+        public boolean isRecent() {
+            return lane.laneCallCount - laneCallNumber < RECENT_CALL_COUNT;
+        }
+
         /** Records that a further call shares this ticket, which is then both as old as its first call and as new as this one. */
         public void addCall() {
             boolean isQueued = lane.newestFirst.remove(this);
+            laneCallNumber = ++lane.laneCallCount;
             lastCallNumber = callCount++;
             if (isQueued) {
                 lane.newestFirst.add(this);

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Request;
@@ -100,7 +101,19 @@ class FastHedgingTest {
     }
 
     @Test
-    void refusalOfARelayPreventsFastHedges() {
+    void refusalOfARelayPreventsFastHedgesOfAnIdentityWithManyCalls() {
+        fixture.network.getScheduler().schedule(1_000, () -> {
+            int requestCount = requestTunnels.size();
+            IntStream.range(0, 8)
+                    .forEach(index -> client.lookup(fixture.records.service.address(), result -> {})
+                            .cancel());
+            requestTunnels.subList(requestCount, requestTunnels.size()).clear();
+        });
+
+        assertThatRefusalPreventsHedges();
+    }
+
+    private void assertThatRefusalPreventsHedges() {
         fixture.tunnelsRefusing.set(true);
         deliveryFilter = tunnel -> requestTunnels.size() == 1;
         Tunnel withheldTunnel = pool.addWithheldTunnel();
@@ -109,6 +122,25 @@ class FastHedgingTest {
         assertThat(requestTunnels)
                 .hasSizeLessThanOrEqualTo(1 + SEQUENTIAL_ATTEMPT_COUNT)
                 .doesNotContain(withheldTunnel);
+    }
+
+    @Test
+    void refusedLatestCallIsHedgedOnlyInTheSecondHalfOfItsTimeAndOncePerRoundTrip() {
+        fixture.tunnelsRefusing.set(true);
+        List<Long> attemptTimesMillis = new ArrayList<>();
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+        deliveryFilter =
+                tunnel -> attemptTimesMillis.add(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                        && requestTunnels.size() == 1;
+
+        assertThat(awaitLookup()).isInstanceOf(OperationResult.Busy.class);
+        assertThat(attemptTimesMillis).hasSize(3 + 4).endsWith(4_650L, 5_850L, 7_050L, 8_250L);
+    }
+
+    @Test
+    void refusalOfARelayPreventsFastHedgesOnARouterUnderPressure() {
+        fixture.clientRouter.pressure = 0.1;
+        assertThatRefusalPreventsHedges();
     }
 
     @Test
@@ -183,6 +215,22 @@ class FastHedgingTest {
         tunnelBuiltJustBeforeTheTimeoutIsUsedBeforeItsProbeReturns();
     }
 
+    @Test
+    void replacementOfABrokenTunnelIsUsedAtOnceWithoutAnyBudget() {
+        fixture.tunnelsRefusing.set(true);
+        fixture.clientRouter.pressure = 0.1;
+        deliveryFilter = tunnel -> requestTunnels.size() == 1;
+        fixture.network.getScheduler().schedule(6_000, () -> {
+            pool.offeredIndex = 2;
+            pool.addWithheldTunnel();
+        });
+
+        client.lookup(fixture.records.service.address(), result -> {});
+        fixture.advanceTime(6_000);
+
+        assertThat(requestTunnels).endsWith(pool.getTunnels().get(0));
+    }
+
     private void withholdRecord() {
         byte[] answer = new DirectoryReply.Answer(new VersionStamp(1, 1), fixture.getWallMillis()).encode();
         fixture.floodfills
@@ -198,6 +246,7 @@ class FastHedgingTest {
     private final class LossyPool implements TunnelPool {
         private final List<Tunnel> tunnels = new ArrayList<>(List.of(new LossyTunnel(0), new LossyTunnel(1)));
         private Runnable demandListener = () -> {};
+        private int offeredIndex;
 
         Tunnel addWithheldTunnel() {
             Tunnel tunnel = new LossyTunnel(tunnels.size());
@@ -208,12 +257,12 @@ class FastHedgingTest {
 
         @Override
         public List<Tunnel> getTunnels() {
-            return tunnels.subList(0, 2);
+            return List.copyOf(tunnels.subList(offeredIndex, Math.min(tunnels.size(), offeredIndex + 2)));
         }
 
         @Override
         public List<Tunnel> getAllTunnels() {
-            return tunnels;
+            return List.copyOf(tunnels);
         }
 
         @Override
