@@ -61,6 +61,7 @@ each decision; [docs](../docs) has the current ones.
 - [Starting under load](cold-start.md)
 - [Compiler options on one core](compiler-options.md)
 - [Refusals after a surge](after-a-surge.md)
+- [Lookups that fail as a surge ends](calls-after-a-surge.md)
 - [A lookup waits instead of failing](congestion-window.md)
 - [The congestion window on real sockets](overload-on-sockets.md)
 - [A crash of a tenth of 1,000 hosts](crash-at-full-load.md)

@@ -424,3 +424,8 @@ None excuses an answer. Each has tests of both sides, and no former assertion ch
 
 `LoadControlTest.floodsDoNotBorrowBetweenBurstsOfRefusedLookups` is deleted with [the rule that it tested](bandwidth-classes.md). `StoreOverloadTest` and
 `replicationTakesTheSpareBandwidthButNoReservation` still require that stores do not displace lookups, and are unchanged.
+
+## Hedges after a refusal
+
+`FastHedgingTest.refusalOfARelayPreventsFastHedges` forbade the [hedge when time runs out](calls-after-a-surge.md#a-hedge-under-congestion). Its assertions now run unchanged in two tests, for an identity
+with many calls and for a router under pressure. A third fixes the exact times of the hedges that are allowed.
