@@ -17,13 +17,13 @@ final class PendingStores {
         stores.remove(store);
     }
 
-    /** Returns whether a later version's store has had more responses than {@code store}, or {@code store} none. A refused or lost attempt is no progress. */
+    /** Returns whether a later version's store is ahead of {@code store}, or as far if neither has made progress. */
     boolean isOvertaken(StoreOperation store) {
-        int responseCount = store.getResponseCount();
+        int progress = store.getProgress();
         return findSiblings(store).stream()
                 .dropWhile(other -> !other.equals(store))
                 .skip(1)
-                .anyMatch(later -> responseCount == 0 || later.getResponseCount() > responseCount);
+                .anyMatch(later -> progress == 0 || later.getProgress() > progress);
     }
 
     /** Passes the stores of lower versions under the routing key of {@code store} to {@code action}, which may remove any. */

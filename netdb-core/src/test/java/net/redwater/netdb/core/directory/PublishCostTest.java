@@ -111,6 +111,18 @@ class PublishCostTest {
     }
 
     @Test
+    void laterVersionDoesNotStopTheRetryOfALostAttempt() {
+        fixture.clientRouter.firstTunnelName = DirectoryFixture.SILENT_TUNNEL_NAME;
+        fixture.clientRouter.hasSlack = false;
+        for (int index = 0; index < 8; index++) {
+            publisher.publish(TestRecords.createBody(index), result -> statuses.add(result.getStatus()));
+            fixture.advanceTime(500);
+        }
+
+        assertThat(statuses).isNotEmpty().containsOnly(OperationResult.Status.SAVED);
+    }
+
+    @Test
     void attemptsOnSilentReplicasBecomeRarer() {
         ignoreQueries(RequestType.STORE, fixture.getClosest());
         keepAlive();
