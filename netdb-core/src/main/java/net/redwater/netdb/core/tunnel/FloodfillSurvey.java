@@ -50,7 +50,7 @@ final class FloodfillSurvey {
     /** A few floodfills are always down or slow, so a survey takes this many unexpected results in two rounds. */
     private static final int MIN_CHANGE_COUNT = 2;
 
-    /** One unexpected result is enough, except for this many rounds after a survey that repeated the previous verdict. */
+    /** One unexpected result is enough, except for this many rounds after a survey whose silent floodfills changed no verdict. */
     private static final int QUIET_ROUND_COUNT = 60;
 
     /** Overloaded floodfills are silent too, so surveys have a budget. A partition takes two. */
@@ -196,7 +196,8 @@ final class FloodfillSurvey {
             silent.clear();
             pingQueue.clear();
             recordResults(targets, silentTargets);
-            quietUntilRound = roundCount + (hasFoundOutage() == outageAtLastSurvey ? QUIET_ROUND_COUNT : 0);
+            boolean repeated = !silent.isEmpty() && hasFoundOutage() == outageAtLastSurvey;
+            quietUntilRound = roundCount + (repeated ? QUIET_ROUND_COUNT : 0);
             outageAtLastSurvey = hasFoundOutage();
             if (hasFoundOutage()) {
                 membership.checkForChanges();

@@ -265,6 +265,21 @@ class FloodfillFallbackTest {
     }
 
     @Test
+    void lostPingDoesNotDelayTheSurveyForTheNextSilentFloodfill() {
+        Router floodfill = floodfills.get(0);
+        for (int count = 0; count < 2; count++) {
+            fixture.network.getCapturedDatagrams().clear();
+            // The floodfill answers only a survey, whose pings are sent at one instant.
+            fixture.network.setFilter(
+                    datagram -> !datagram.source().equals(floodfill.contact.endpoint()) || hasSurveyStarted());
+
+            fixture.scheduler.advanceTime(35_000);
+
+            assertThat(hasSurveyStarted()).isTrue();
+        }
+    }
+
+    @Test
     void outageIsFoundAgainAfterSeveralShortOnes() {
         for (int outageIndex = 0; outageIndex < 5; outageIndex++) {
             int checkCount = fixture.connectivityCheckCount;
@@ -303,6 +318,14 @@ class FloodfillFallbackTest {
                 .mapToInt(datagram -> datagram.bytes().length)
                 .sum();
         assertThat(sentBytes / durationSeconds).isLessThan(4_000);
+    }
+
+    private boolean hasSurveyStarted() {
+        return fixture.getOriginDatagrams(DatagramType.QUERY).stream()
+                .collect(Collectors.groupingBy(Datagram::sentAtMillis, Collectors.counting()))
+                .values()
+                .stream()
+                .anyMatch(pingCount -> pingCount >= floodfills.size());
     }
 
     private void crashLaterRelays() {
