@@ -118,6 +118,20 @@ class DepartureTest {
     }
 
     @Test
+    void returnOfFiveSecondsSeparatesTwoOutages() {
+        MembershipCluster cluster = MembershipCluster.start(25, 0);
+        List<MembershipRouter> paused = cluster.getRouters(17, 25);
+        paused.forEach(MembershipRouter::pause);
+        cluster.advanceTime(35_000);
+        paused.forEach(MembershipRouter::resume);
+        cluster.advanceTime(5_000);
+
+        paused.forEach(MembershipRouter::pause);
+
+        assertTableSizeThroughout(cluster, SlotSchedule.REMOVAL_DELAY_MILLIS, 25);
+    }
+
+    @Test
     void floodfillThatOptsOutIsRemoved() {
         MembershipCluster cluster = MembershipCluster.start(5, 0);
         Membership membership = cluster.getRouter(4).getMembership();

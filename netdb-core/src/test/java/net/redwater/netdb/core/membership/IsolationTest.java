@@ -61,22 +61,16 @@ class IsolationTest {
         assertThat(reader.getMembership().getTable().size()).isEqualTo(9);
     }
 
-    @Test
-    void floodfillThatReturnsBetweenTwoProbesExpiresBeforeASaveCanLeaveIt() {
-        MembershipCluster cluster = MembershipCluster.start(12, 0);
-
-        assertTableExpiresAfterUndetectedReturn(cluster, cluster.getRouter(5), 4000);
-    }
-
-    @Test
-    void floodfillThatReturnsAndDropsProbesExpiresBeforeASaveCanLeaveIt() {
+    @ParameterizedTest
+    @ValueSource(longs = {4000, 25_000})
+    void floodfillThatReturnsAndDropsProbesExpiresBeforeASaveCanLeaveIt(long returnMillis) {
         MembershipCluster cluster = MembershipCluster.start(12, 0);
         MembershipRouter floodfill = cluster.getRouter(5);
         cluster.getNetwork()
                 .getScheduler()
                 .schedule(30_000, () -> floodfill.overrideHandler(request -> {}, MembershipMessage.PROBE));
 
-        assertTableExpiresAfterUndetectedReturn(cluster, floodfill, 25_000);
+        assertTableExpiresAfterUndetectedReturn(cluster, floodfill, returnMillis);
     }
 
     /** Partitions {@code floodfill} from 30 s on, except for the {@code returnMillis} that end at 70 s. */

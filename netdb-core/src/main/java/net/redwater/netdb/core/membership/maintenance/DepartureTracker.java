@@ -23,13 +23,10 @@ final class DepartureTracker {
 
     private static final int MIN_FAILURE_COUNT = 3;
 
-    /** Under heavy loss or overload, a longer wait for the second probe would let each false report cause several others. */
-    private static final long SECOND_PROBE_DELAY_MILLIS = 3000;
-
     /** A return between two probes joins two short outages into a removal, so the interval is short while suspects are few. */
-    private static final long MIN_PROBE_INTERVAL_MILLIS = 10_000;
+    private static final long MIN_PROBE_INTERVAL_MILLIS = 4000;
 
-    private static final long PROBE_INTERVAL_MILLIS_PER_SUSPECT = 1000;
+    private static final long PROBE_INTERVAL_MILLIS_PER_SUSPECT = 200;
     private static final long MAX_PROBE_INTERVAL_MILLIS = 40_000;
     /** Bounds what all floodfills together send to one suspect, which may only be saturated (O4). */
     private static final int MAX_NETWORK_PROBES_PER_SECOND = 100;
@@ -295,11 +292,12 @@ final class DepartureTracker {
     }
 
     private long getProbeIntervalMillis(Suspect suspect, long suspectCount) {
-        long intervalMillis = Math.max(MIN_PROBE_INTERVAL_MILLIS, suspectCount * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
+        // Under heavy loss or overload, a late second probe would let each false report cause several others.
+        long intervalMillis = Math.max(
+                MIN_PROBE_INTERVAL_MILLIS,
+                suspect.failureCount == 1 ? 0 : suspectCount * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
         long boundMillis = 1000L * local.getTable().size() / MAX_NETWORK_PROBES_PER_SECOND;
-        return Math.min(
-                MAX_PROBE_INTERVAL_MILLIS,
-                Math.max(boundMillis, suspect.failureCount == 1 ? SECOND_PROBE_DELAY_MILLIS : intervalMillis));
+        return Math.min(MAX_PROBE_INTERVAL_MILLIS, Math.max(boundMillis, intervalMillis));
     }
 
     private boolean isRemovalNear(Suspect suspect) {

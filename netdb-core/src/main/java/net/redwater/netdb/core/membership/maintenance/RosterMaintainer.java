@@ -37,7 +37,7 @@ public final class RosterMaintainer {
     private static final long LOST_SIDE_POLL_INTERVAL_MILLIS = 6 * SlotSchedule.SLOT_MILLIS;
 
     /** The time allowed for finding half of the table silent. A poll may be this old anyway, so it shortens no guarantee. */
-    private static final long DETECTION_MILLIS = 25_000;
+    private static final long DETECTION_MILLIS = SlotSchedule.MAX_WRITE_LAG_MILLIS;
 
     /** A shorter silence ends before gossip has made most floodfills probe this one. */
     private static final long MIN_INTERRUPTION_MILLIS = 5000;
