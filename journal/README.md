@@ -60,6 +60,7 @@ each decision; [docs](../docs) has the current ones.
 - [Saturated replicas cannot refer](saturated-hot-keys.md)
 - [Starting under load](cold-start.md)
 - [Compiler options on one core](compiler-options.md)
+- [Calls that ended after 10 s](late-calls.md)
 - [Refusals after a surge](after-a-surge.md)
 - [Lookups that fail as a surge ends](calls-after-a-surge.md)
 - [A lookup waits instead of failing](congestion-window.md)

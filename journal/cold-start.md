@@ -88,3 +88,60 @@ With C1 only, the same machines recovered in 55 s.
 Three of ten restarts on 20 machines (1888e50) did not recover within 65 s. In two that we examined, about a third of the lookups failed 40 to 70 s
 after the restart, on all hosts, while 3 or 4 slow hosts stayed saturated. Each host sent 110 to 200 `NOT_READY` replies a second, and served
 410 lookup queries instead of 280. We suspect that the catch-up waits for the saturated hosts, and that the further queries keep those saturated.
+
+## First publishes
+
+For these experiments each host kept its disks from the moment of the crash, and every variant restarted from a copy of them, so all rows of a table have
+the same machines and state. The 100 machines were faster than those above: 38% busy at the steady load, against a median of 47%.
+
+### Profile
+
+`a6b0eaa7` on 100 machines, as the mean percentage of a core. The virtual network has most of the remainder.
+
+| Seconds after the restart | Event loop | C1 | C2 | Main thread | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| 0 to 5 | 8 | 26 | 30 | 22 | 2 | 0 |
+| 10 to 15 | 25 | 12 | 27 | 0 | 12 | 0 |
+| 25 to 30 | 23 | 3 | 28 | 0 | 14 | 1 |
+| 80 to 85 | 13 | 0 | 2 | 0 | 3 | 62 |
+
+The compilers take more than the routers do. On 20 machines, async-profiler put a quarter of the loop's time from 10 to 20 s in X25519, a tenth each in
+signature verification and `sendmmsg`, and under 4% in any other method of ours.
+
+The first tunnels exist after about 10 s. From then until 35 s a host served 110 to 200 store queries a second, against 5 later. Publishes start whenever their
+router has no *standing* queue, which is the minimum of four samples, so they held the median host at a mean lag of 10 to 70 ms.
+Seven hosts were then still 150 to 360 ms late at 35 s. In a similar run, the two slowest stored about 200 records a second, twice the mean, and answered under 50 lookup queries a second.
+So faster hosts' publishes keep the busiest replicas saturated until all services are saved, and each publish that fails there is repeated.
+
+### Options
+
+Lookups that failed in the 5 s up to each time, of about 20,000. One run each.
+
+| Variant | 25 s | 30 s | 35 s | 40 s | Services saved at 40 s |
+|---|---|---|---|---|---|
+| Before, with the profiler attached | 14,883 | 7,445 | 2,387 | 748 | 12,654 |
+| F: a catch-up's fetches are not paced | 13,632 | 6,409 | 2,085 | 640 | 12,183 |
+| L: publishes also wait while the latest timer ran 7 ms late | 11,540 | 2,413 | 117 | 12 | 13,137 |
+| O: publishes also wait while the router is overloaded | 11,634 | 2,663 | 187 | 14 | 12,380 |
+| F, L and O | 10,546 | 1,003 | 96 | 29 | 13,157 |
+| Those, and no exempt publish in the first 30 s | 5,448 | 268 | 80 | 26 | 12,964 |
+| Those, and the router's own record waits too | 7,473 | 669 | 104 | 31 | 12,219 |
+| Those, and 2 first tunnels instead of 4 | 6,775 | 263 | 68 | 21 | 12,917 |
+| Only the JVM's default thresholds | 10,032 | 1,400 | 65 | 0 | 14,986 |
+| Only C1 | 4,957 | 317 | 0 | 0 | 15,000 |
+
+**Wrong guess.** We had suspected the catch-up, but F changed nothing.
+
+### Decision
+
+L, for first publishes only, and [higher compilation thresholds](compiler-options.md#thresholds-and-priority). Applied to early updates too, L starves them in a surge:
+`surge.toml` and `surge-publishes.toml` on 2 cores had 1,817 and 848 violations of publish availability, against none. Its cost for first publishes is that about 20
+of 1,000 failed once in those scenarios' setups, against 0 and 1. The exempt publish stays, because a lone service on a busy machine would otherwise wait for 30 s.
+
+To look for a start that does not end, we gave 20 machines 2.5 times the routers, services and lookups, which keeps them 65% busy when warm. The commits
+ran alternately, and differ in other mechanisms too. All four restarts recovered.
+
+| Commit | Lookups failed from 30 to 40 s | From 40 s on | The last before | Services saved at 60 s, of 7,500 |
+|---|---|---|---|---|
+| `a6b0eaa7` | 9,638; 10,538 | 6,217; 3,146 | 75; 70 s | 4,117; 4,381 |
+| `064530b4` | 4,505; 2,572 | 238; 688 | 65; 55 s | 4,847; 5,959 |

@@ -54,7 +54,7 @@ The policy does work without root on JDK 17 and 25, but then warns unless `-XX:-
 `benchmark-floodfill --step 3s` on a shared machine. The ramp's best step answered 59,200 queries a second without options, 44,700 with
 the trap limits and 22,300 with C1 only. At 23,800 offered, the core was 53%, 46% and 93% busy, so the cost of the trap limits is within the noise.
 
-## Decision
+## First decision
 
 Routers and scenario hosts get the trap limits, and `CompilerPriority` gives C2 alone nice 19 after 90 s. C1 alone starts best, but has the least reserve and halves a floodfill's capacity, and
 a JVM cannot enable C2 later.
@@ -63,3 +63,32 @@ With the trap limits alone, an arrival of aged Sybils failed 701 lookups on 100 
 machines failed 19, and their 95th percentile of the longest timer lag was 365 ms instead of 591. That run called `renice` from outside, and the
 comparison is confounded: [the first run's setup was overloaded](real-machines.md#sybils-and-the-rotation). The delay just exceeds the longest
 cold start that we saw end; no other value was tried. The load steps were not repeated with this combination.
+
+## Thresholds and priority
+
+`CompilerPriority` is deleted: [a safepoint waited up to 2 s](late-calls.md) for C2 at nice 19 while other processes were busy. `scenario run` now has the
+trap limits and the thresholds too.
+
+`CompileThresholdScaling` was 0.1, [for the CPU time per lookup](cpu-per-process.md#options). Twenty fast machines restarted from the same disks with each
+option (`a6b0eaa7`, one run each). All had recovered after 30 s.
+
+| Options | Lookups failed from 20 to 25 s | From 25 to 30 s | C2's share of the core from 10 to 15 s |
+|---|---|---|---|
+| As shipped then | 1,200 | 37 | 28% |
+| Without the trap limits | 1,338 | 27 | 28% |
+| C2 at nice 19 from the start | 1,104 | 56 | 3% |
+| The default thresholds for C2 | 694 | 1 | 24% |
+| All default thresholds | 677 | 4 | 20% |
+| C1 only | 19 | 0 | 0 |
+
+So starving C2 gains nothing, probably because hot code then stays in C1's profiling tier. Compiling less does.
+With 16 processes on 2 cores, four runs of each factor, side by side:
+
+| Factor | Services saved 10 s after the start, of 100 | Median success at 20 times the load, s | CPU per lookup in the scaled parity scenario, ms |
+|---|---|---|---|
+| 0.1 | 1; 0; 3; 1 | 2.6; 2.0; 2.3; 2.7 | 2.88; 2.84; 2.59; 2.91 |
+| 0.1, with C1's default thresholds | 21; 4; 6; 3 | | |
+| **0.3** | 39; 35; 35; 37 | 1.46; 1.38; 1.47; 1.50 | 3.55; 3.31; 3.11; 3.37 |
+
+This is a trade-off, and we chose stability. The 19% more CPU time is measured in a process's third minute. It should vanish as the same methods get compiled
+later, but no longer run was made.

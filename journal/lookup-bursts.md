@@ -105,3 +105,9 @@ The logged bursts went through the Java API, on a machine that other jobs kept b
 
 The second was not measured alone. The slowest burst is no faster than before, and is only 0.5 s within the deadline. A window's attempts still leave together,
 which probably causes the refusals; pacing them over the round trip was not tried.
+
+## Still marginal
+
+On two other virtual machines with 8 idle cores, 1 of 16 bursts of `a6b0eaa7` had 127 `BUSY` results. Of 40 bursts of `064530b4`, three had 56, 128 and 1,098, with either
+[factor for the compilation thresholds](compiler-options.md#thresholds-and-priority). All four began just after the router's start. In two, the first answer took 2.4 s
+instead of 1.0. Those were the last of their runs, so we suspect a first build through an earlier reader that had stopped.
