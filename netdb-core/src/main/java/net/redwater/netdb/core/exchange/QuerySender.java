@@ -92,40 +92,38 @@ final class QuerySender {
         sendExtraQueries(rules, essentialMask, nowMillis);
     }
 
-    /** Makes up for the targets that are late or have refused: with spares, or once these run out, by repeating queries. */
+    /** Replaces the targets that are late or have refused with spares. Once these run out, it repeats the late queries. */
     void sendReplacements(List<Request.CompletionRule> rules, int answeredMask, long nowMillis) {
         int expectedMask = answeredMask | (getTimelyMask(nowMillis) & ~repeatedMask);
-        if (TargetSelection.areRulesMet(rules, expectedMask) || (isGroupSilent() && countReplies() == 0)) {
+        if (expectedMask == sentMask || (isGroupSilent() && countReplies() == 0)) {
             return;
         }
         int spareMask = selectSpares(rules, 0, expectedMask, resolvedMask & ~sentMask);
-        if (spareMask != 0 && budget.tryAcquire(DATAGRAMS_PER_QUERY * Integer.bitCount(spareMask))) {
-            sendQueries(spareMask, nowMillis);
-            expectedMask |= spareMask;
-            sendExtraQueries(rules, expectedMask, nowMillis);
-        }
-        // An avoided peer may have been the only spare left, and is no reason to wait with the repetition.
+        expectedMask |= trySendQueries(spareMask, nowMillis) ? spareMask : 0;
         if (isGroupSilent()) {
             return;
         }
-        int usefulMask = TargetSelection.findUsefulTargets(rules, answeredMask | (expectedMask & ~avoidedMask));
-        // The retry of a read is a repetition already, and asks the targets that were late before.
-        if (relayFlow == null || uploads != null || plan.priority() != Priority.RETRY) {
-            repeatLateQueries(usefulMask, nowMillis);
+        // The surplus is restored, or a second loss would cost a second timeout. A refusal shows that the targets have
+        // no slack.
+        if (countReplies() == Integer.bitCount(answeredMask)) {
+            sendExtraQueries(TargetSelection.findUnmetRules(rules, answeredMask), expectedMask, nowMillis);
         }
-        // The rules may fail, and the origin may then be able to finish on the answers of other targets.
-        int otherMask = resolvedMask & ~sentMask;
-        if (usefulMask != 0 && otherMask != 0 && budget.tryAcquire(DATAGRAMS_PER_QUERY * Integer.bitCount(otherMask))) {
-            sendQueries(otherMask, nowMillis);
+
+        // An avoided peer may have been the only spare left, and is no reason to wait with the repetition.
+        for (Request.CompletionRule rule :
+                TargetSelection.findUnmetRules(rules, answeredMask | (expectedMask & ~avoidedMask))) {
+            // The retry of a read is a repetition already, and asks the targets that were late before.
+            if (relayFlow == null || uploads != null || plan.priority() != Priority.RETRY) {
+                repeatLateQueries(rule.targetMask(), nowMillis);
+            }
+            // The rule may fail, and the origin may then be able to finish on the answers of other targets.
+            trySendQueries(resolvedMask & ~sentMask, nowMillis);
         }
     }
 
     /** Queries one more target, if there is one, because those that have answered do not deliver their attachment. */
     void sendSpare(long nowMillis) {
-        int spareMask = TargetSelection.selectCheapest(resolvedMask & ~sentMask, 1, costs);
-        if (spareMask != 0 && budget.tryAcquire(DATAGRAMS_PER_QUERY)) {
-            sendQueries(spareMask, nowMillis);
-        }
+        trySendQueries(TargetSelection.selectCheapest(resolvedMask & ~sentMask, 1, costs), nowMillis);
     }
 
     /** Repeats each late query to a target of {@code targetMask}, unless it has been repeated before. */
@@ -236,6 +234,14 @@ final class QuerySender {
                 ? 0
                 : TargetSelection.selectTargets(
                         rules, surplusCount, expectedMask, candidateMask, selective ? costs : new double[costs.length]);
+    }
+
+    private boolean trySendQueries(int targetMask, long nowMillis) {
+        boolean acquired = targetMask != 0 && budget.tryAcquire(DATAGRAMS_PER_QUERY * Integer.bitCount(targetMask));
+        if (acquired) {
+            sendQueries(targetMask, nowMillis);
+        }
+        return acquired;
     }
 
     private void sendQueries(int targetMask, long nowMillis) {

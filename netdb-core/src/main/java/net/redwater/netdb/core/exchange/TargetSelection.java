@@ -15,13 +15,10 @@ final class TargetSelection {
         return true;
     }
 
-    /** Returns the targets of all rules that {@code replyMask} does not meet. */
-    static int findUsefulTargets(List<Request.CompletionRule> rules, int replyMask) {
-        int usefulMask = 0;
-        for (Request.CompletionRule rule : rules) {
-            usefulMask |= countMissingReplies(rule, replyMask) > 0 ? rule.targetMask() : 0;
-        }
-        return usefulMask;
+    static List<Request.CompletionRule> findUnmetRules(List<Request.CompletionRule> rules, int replyMask) {
+        return rules.stream()
+                .filter(rule -> countMissingReplies(rule, replyMask) > 0)
+                .toList();
     }
 
     /**

@@ -72,6 +72,25 @@ class TargetChoiceTest {
     }
 
     @Test
+    void firstLateTargetIsReplacedSoThatASecondCostsNoFurtherTimeout() {
+        network.floodfills.get(7).exchange().registerHandler(RequestType.LOOKUP, request -> {});
+        network.floodfills.get(2).exchange().registerHandler(RequestType.LOOKUP, request -> {});
+
+        assertThat(sendLookup().replies()).hasSize(5);
+
+        // Floodfill 2 is not late before 120 ms, and the fastest spare takes 140 ms.
+        assertThat(network.getLatestDurationMillis()).isLessThan(120 + 140);
+    }
+
+    @Test
+    void refusalThatLeavesAQuorumCausesNoFurtherQuery() {
+        network.floodfills.get(6).exchange().registerHandler(RequestType.LOOKUP, IncomingRequest::shedHotKeyQuery);
+
+        assertThat(sendLookup().replies()).hasSize(5);
+        assertThat(findQueriedIndexes()).containsExactlyInAnyOrder(2, 3, 4, 5, 6, 7);
+    }
+
+    @Test
     void tokenThatARestartHasInvalidatedCostsOnePull() {
         network.restartFloodfill(7);
         network.setHandler(8, request -> request.reply(ExchangeNetwork.PAYLOAD, record));
