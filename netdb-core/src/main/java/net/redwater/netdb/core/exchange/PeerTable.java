@@ -76,8 +76,10 @@ final class PeerTable {
 
         /** Returns after how long a reply is late. */
         long getTimeoutMillis() {
-            double expectedMillis =
-                    isMeasured() ? roundTripMillis : unknownRoundTripMillis + 2 * unknownDeviationMillis;
+            // The deviation among peers includes the jitter of each.
+            double expectedMillis = isMeasured()
+                    ? roundTripMillis
+                    : unknownRoundTripMillis + Math.max(0, 2 * unknownDeviationMillis - getMarginMillis());
             double extensionMillis = (double) admission.getTimeoutExtensionMillis();
             return (long) Math.ceil(Math.min(
                     MAX_TIMEOUT_MILLIS + extensionMillis,
