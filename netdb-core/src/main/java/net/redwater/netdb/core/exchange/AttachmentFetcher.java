@@ -44,6 +44,7 @@ final class AttachmentFetcher {
         boolean offered;
 
         boolean announced;
+        boolean pulledWithToken;
 
         /** When the target expects to have the attachment. It holds an earlier pull until then. */
         long readyAtMillis;
@@ -101,6 +102,7 @@ final class AttachmentFetcher {
     void recordPullByQuery(Query query) {
         Download download = new Download(query);
         download.pullCount = 1;
+        download.pulledWithToken = query.peer.getToken() != AddressTokens.NONE;
         download.lateAtMillis = query.lateAtMillis + FRAGMENT_INTERVAL_MILLIS;
         downloads.add(download);
     }
@@ -122,8 +124,8 @@ final class AttachmentFetcher {
         download.announced = reply.attachmentDelayMillis() > 0;
         download.readyAtMillis = query.sentAtMillis + reply.attachmentDelayMillis();
         if (download.pullCount == 0 || !reply.hasFlag(ReplyDatagram.PULLED_FLAG)) {
-            // A target that declines the pull in its query is congested.
-            deferred |= deferrable && download.pullCount > 0;
+            // A target that declines the pull in its query is congested, unless the attachment needs a token.
+            deferred |= deferrable && download.pulledWithToken;
             download.pullCount = 0;
             return;
         }

@@ -28,7 +28,7 @@ record QueryDatagram(
     /** The fan-out has sent this query before, so the reply is no sample of the round trip. */
     static final int REPEATED_FLAG = 1;
 
-    /** The target is to send its attachment without a PULL. */
+    /** The target is to send its attachment without a PULL. Such a query has a token or padding. */
     static final int PULL_FLAG = 2;
 
     /** The fan-out has chosen to send the upload to every target itself. */
@@ -44,6 +44,12 @@ record QueryDatagram(
             1 + Integer.BYTES + CryptoSuite.KEY_BYTES + 2 + Long.BYTES + RequestCipher.SECRET_BYTES;
     private static final int MAX_AMPLIFICATION = 3;
 
+    /** With this padding, an UPLOAD_REQUEST and a full datagram are within the bound of R13. */
+    private static final int PADDING_BYTES = (Transport.MAX_DATAGRAM_BYTES + FragmentRequest.BYTES) / MAX_AMPLIFICATION
+            - HEADER_BYTES
+            - Long.BYTES
+            - RequestCipher.PAYLOAD_OVERHEAD_BYTES;
+
     /** The odd integer nearest to 2^64 divided by the golden ratio, which spreads consecutive numbers evenly. */
     private static final long RANK_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
@@ -56,6 +62,7 @@ record QueryDatagram(
         boolean hasUpload = (flags & HAS_UPLOAD_FLAG) != 0;
         long nonce = reader.readLong();
         long token = hasUpload || (flags & PULL_FLAG) != 0 ? reader.readLong() : AddressTokens.NONE;
+        reader.readBytes(countPaddingBytes(flags, token));
         byte[] maskedSecret = reader.readBytes(RequestCipher.SECRET_BYTES);
         byte[] upload = hasUpload ? reader.readSizedBytes() : null;
         byte[] sealedPayload = reader.readBytes(FanOutPlan.checkPayloadLength(reader.getRemaining()));
@@ -96,7 +103,7 @@ record QueryDatagram(
         if (hasToken()) {
             writer.writeLong(token);
         }
-        writer.writeBytes(maskedSecret);
+        writer.writeBytes(new byte[countPaddingBytes(flags, token)]).writeBytes(maskedSecret);
         if (upload != null) {
             writer.writeSizedBytes(upload);
         }
@@ -116,8 +123,18 @@ record QueryDatagram(
     int getLength() {
         return HEADER_BYTES
                 + (hasToken() ? Long.BYTES : 0)
+                + countPaddingBytes(flags, token)
                 + (upload == null ? 0 : Short.BYTES + upload.length)
                 + sealedPayload.length;
+    }
+
+    /** Returns whether the query is so large that its reply may fill a datagram without a token. */
+    boolean isPadded() {
+        return countPaddingBytes(flags, token) > 0;
+    }
+
+    private static int countPaddingBytes(int flags, long token) {
+        return (flags & PULL_FLAG) != 0 && token == AddressTokens.NONE ? PADDING_BYTES : 0;
     }
 
     private boolean hasToken() {

@@ -80,12 +80,7 @@ final class QuerySender {
         int essentialMask = resolvedMask & ~plan.spareMask();
         essentialMask |= selectSpares(rules, 0, essentialMask, resolvedMask & ~essentialMask);
         essentialCount = Integer.bitCount(essentialMask);
-        int tokenMask = 0;
-        for (int mask = essentialMask; mask != 0; mask &= mask - 1) {
-            Query query = getFirstQuery(mask);
-            tokenMask |= query.peer.getToken() == AddressTokens.NONE ? 0 : query.getTargetBit();
-        }
-        int pullMask = uploads == null ? TargetSelection.selectCheapest(tokenMask, attachments.getLimit(), costs) : 0;
+        int pullMask = uploads == null ? selectPullTargets(essentialMask) : 0;
         for (int mask = essentialMask; mask != 0; mask &= mask - 1) {
             sendQuery(getFirstQuery(mask), (pullMask & Integer.lowestOneBit(mask)) != 0, nowMillis);
         }
@@ -217,6 +212,23 @@ final class QuerySender {
             // A probe counts as repeated: no reply to it is expected, and it is not sent again.
             repeatedMask |= probeMask;
         }
+    }
+
+    /** Returns the targets whose queries pull their attachments: the fastest with a token, or else one whose query is padded. */
+    private int selectPullTargets(int targetMask) {
+        int tokenMask = 0;
+        for (int mask = targetMask; mask != 0; mask &= mask - 1) {
+            Query query = getFirstQuery(mask);
+            tokenMask |= query.peer.getToken() == AddressTokens.NONE ? 0 : query.getTargetBit();
+        }
+        if (tokenMask != 0 || !selective || attachments.getLimit() != 1) {
+            return TargetSelection.selectCheapest(tokenMask, attachments.getLimit(), costs);
+        }
+        // Unknown peers have equal costs, so all new relays would ask the same one.
+        return TargetSelection.selectCheapest(
+                targetMask,
+                1,
+                dispatcher.getEnvironment().random().doubles(costs.length).toArray());
     }
 
     private int countReplies() {

@@ -279,15 +279,16 @@ final class ServedQuery implements IncomingRequest {
 
     private void sendAnswer(byte[] ciphertext, boolean repeated) {
         boolean offered = attachment != null || attachmentPending;
+        int attachmentBytes = attachment == null ? 0 : attachment.length + CryptoSuite.TAG_BYTES;
+        boolean fitsIntoReply = attachment != null && ReplyDatagram.canCarry(ciphertext, attachmentBytes);
         // A congested share sends an attachment only for a PULL, which the fan-out then defers until it has a quorum.
         boolean pulled = offered
                 && !repeated
                 && query.hasFlag(QueryDatagram.PULL_FLAG)
-                && isTokenValid(query.token())
+                && (query.isPadded() ? fitsIntoReply : isTokenValid(query.token()))
                 && (attachmentPending || !getFlow().isCongested());
         int flags = (offered ? ReplyDatagram.OFFER_FLAG : 0) | (pulled ? ReplyDatagram.PULLED_FLAG : 0);
-        int attachmentBytes = attachment == null ? 0 : attachment.length + CryptoSuite.TAG_BYTES;
-        if (pulled && attachment != null && ReplyDatagram.canCarry(ciphertext, attachmentBytes)) {
+        if (pulled && fitsIntoReply) {
             sendDatagram(encodeReply(flags, false, sealAttachment()));
             return;
         }

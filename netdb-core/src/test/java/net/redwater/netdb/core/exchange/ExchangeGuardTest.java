@@ -115,6 +115,28 @@ class ExchangeGuardTest {
     }
 
     @Test
+    void paddedQueryPullsOnlyAnAttachmentThatKeepsItsRepliesWithinThreeTimesItsSize() {
+        byte[] smallestPayload = RequestType.LOOKUP.createWriter().toByteArray();
+        Request request = Request.createSingle(floodfill, smallestPayload, 3000);
+        int maxReplyBytes = 0;
+        for (int attachmentBytes = 1100; attachmentBytes < 1300; attachmentBytes++) {
+            byte[] attachment = new byte[attachmentBytes];
+            network.setHandler(1, incoming -> {
+                incoming.requestUpload(upload -> {});
+                incoming.reply(PAYLOAD, attachment);
+            });
+            Endpoint source = network.links.addHost().getEndpoint();
+            byte[] query = createQuery(request, QueryDatagram.PULL_FLAG, AddressTokens.NONE);
+
+            sendToFloodfill(source, query);
+
+            assertThat(network.countBytesTo(source)).isBetween(1, 3 * query.length);
+            maxReplyBytes = Math.max(maxReplyBytes, network.countBytesTo(source));
+        }
+        assertThat(maxReplyBytes).isGreaterThan(1200);
+    }
+
+    @Test
     void shorterDatagramWithTheSameIdDoesNotRepeatTheReply() {
         sendToFloodfill(thirdParty, createQuery(singleRequest, 0, AddressTokens.NONE));
         byte[] smallestPayload = RequestType.LOOKUP.createWriter().toByteArray();

@@ -69,6 +69,20 @@ class FanOutTest {
     }
 
     @Test
+    void relayWithoutTokensGetsTheAttachmentInTheReplyToOnePaddedQuery() {
+        Request lookup =
+                new Request(network.createTargets(0), network.createLookup().rules(), 1, null, false, 3000);
+
+        assertThat(getAttachments(network.sendRelayed(lookup))).containsExactly(record);
+
+        assertThat(network.findDatagrams(DatagramType.QUERY))
+                .filteredOn(query -> query.bytes().length > 200)
+                .hasSize(1);
+        assertThat(network.findDatagrams(DatagramType.PULL)).isEmpty();
+        assertThat(network.getLatestDurationMillis()).isEqualTo(20);
+    }
+
+    @Test
     void queriesASpareAtOnceWhenRefusalsLeaveTooFewTargets() {
         network.setHandler(3, request -> request.refuse(PAYLOAD));
 
