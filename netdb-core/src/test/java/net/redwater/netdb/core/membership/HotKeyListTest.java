@@ -35,7 +35,7 @@ class HotKeyListTest {
 
         witness.getMembership().reportHotKey(KEY, 17);
         cluster.advanceTime(POLL_MILLIS);
-        assertListedProxyCount(KEY, 64);
+        assertListedProxyCount(KEY, 32);
 
         cluster.advanceTime(150_000);
         assertListedProxyCount(KEY, 0);

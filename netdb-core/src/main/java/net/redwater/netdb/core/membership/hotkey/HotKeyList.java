@@ -13,8 +13,8 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 /**
  * The routing keys whose lookups should go to proxies. It affects only the route of a lookup, never a result.
  *
- * @param levelsByPrefix for the first 30 bits of each key, a level from 0 to {@link #MAX_LEVEL}: the key needs at most 4 proxies at level 0,
- *     and 4 times as many at each further one
+ * @param levelsByPrefix for the first 29 bits of each key, a level from 0 to {@link #MAX_LEVEL}: the key needs at most 2 proxies at level 0,
+ *     and twice as many at each further one
  */
 public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
     public static final HotKeyList EMPTY = new HotKeyList(Map.of());
@@ -25,7 +25,7 @@ public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
     /** How many an answer carries. With a referral they are shorter than a stamp, so its length tells which fields it has. */
     public static final int MAX_NEW_KEY_COUNT = 3;
 
-    static final int MAX_LEVEL = 3;
+    static final int MAX_LEVEL = 7;
 
     /** Liars who made a key hot for one router alone could recognize that router's lookups of it, so a majority is not enough. */
     private static final int MIN_VOTE_COUNT = 4;
@@ -95,6 +95,6 @@ public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
     }
 
     private static int getMaxProxyCount(int level) {
-        return 4 << (2 * level);
+        return 2 << level;
     }
 }
