@@ -76,10 +76,8 @@ final class PeerTable {
 
         /** Returns after how long a reply is late. */
         long getTimeoutMillis() {
-            // The deviation among peers includes the jitter of each.
-            double expectedMillis = isMeasured()
-                    ? roundTripMillis
-                    : unknownRoundTripMillis + Math.max(0, 2 * unknownDeviationMillis - getMarginMillis());
+            double expectedMillis =
+                    isMeasured() ? roundTripMillis : unknownRoundTripMillis + 2 * unknownDeviationMillis;
             double extensionMillis = (double) admission.getTimeoutExtensionMillis();
             return (long) Math.ceil(Math.min(
                     MAX_TIMEOUT_MILLIS + extensionMillis,

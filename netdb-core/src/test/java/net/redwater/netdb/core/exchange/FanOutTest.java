@@ -108,7 +108,7 @@ class FanOutTest {
         network.setHandler(4, IncomingRequest::shedHotKeyQuery);
 
         assertThat(network.sendRelayed(network.createLookup()).refusals()).hasSize(4);
-        assertThat(network.getLatestDurationMillis()).isEqualTo(210);
+        assertThat(network.getLatestDurationMillis()).isEqualTo(250);
     }
 
     @Test
