@@ -224,11 +224,11 @@ final class QuerySender {
         if (tokenMask != 0 || !selective || attachments.getLimit() != 1) {
             return TargetSelection.selectCheapest(tokenMask, attachments.getLimit(), costs);
         }
-        // Unknown peers have equal costs, so all new relays would ask the same one.
-        return TargetSelection.selectCheapest(
-                targetMask,
-                1,
-                dispatcher.getEnvironment().random().doubles(costs.length).toArray());
+        // Unknown peers have equal costs, so all new relays would ask the same one. A masked secret is random.
+        double[] ranks = plan.targets().stream()
+                .mapToDouble(target -> target.maskedSecret()[0])
+                .toArray();
+        return TargetSelection.selectCheapest(targetMask, 1, ranks);
     }
 
     private int countReplies() {

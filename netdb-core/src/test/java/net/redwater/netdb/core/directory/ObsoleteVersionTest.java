@@ -89,6 +89,7 @@ class ObsoleteVersionTest extends ProxyTestBase {
 
     @Test
     void clientThatHasReadAnObsoleteVersionFromProxiesGetsTheMasterKeysRecordInOneAnswer() {
+        referral = new Referral(5, 100);
         makeObsolete(replicas);
         keepKeyHot();
         assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));

@@ -84,13 +84,13 @@ class HotKeyListTest {
 
         sendToAllFounders(valid);
         cluster.advanceTime(POLL_MILLIS);
-        assertListedProxyCount(KEY, 4);
+        assertListedProxyCount(KEY, 2);
     }
 
     @Test
     void oneWitnessListsAtMostTwoKeys() {
         List<RoutingKey> keys = LongStream.range(0, 3)
-                .mapToObj(index -> new RoutingKey(KEY.position() + (index << 34), 1))
+                .mapToObj(index -> new RoutingKey(KEY.position() + (index << 35), 1))
                 .toList();
 
         keys.forEach(key -> witness.getMembership().reportHotKey(key, 3));
