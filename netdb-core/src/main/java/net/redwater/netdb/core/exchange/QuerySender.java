@@ -98,9 +98,8 @@ final class QuerySender {
         if (isGroupSilent()) {
             return;
         }
-        // The surplus is restored, or a second loss would cost a second timeout. A refusal shows that the targets have
-        // no slack.
-        if (countReplies() == Integer.bitCount(answeredMask)) {
+        // Without a surplus, a second loss would cost a second timeout. A refusal alone is no reason for more load.
+        if (spareMask != 0 || countReplies() == Integer.bitCount(answeredMask)) {
             sendExtraQueries(TargetSelection.findUnmetRules(rules, answeredMask), expectedMask, nowMillis);
         }
 
