@@ -24,7 +24,6 @@ public final class Link {
     private final LinkTable table;
     private final LinkId id;
     private final LinkCodec codec;
-    private final RoundTripEstimator roundTrip;
     private final Listener listener;
     private final RetransmissionQueue sendQueue;
     private final ReceiveWindow window = new ReceiveWindow();
@@ -55,7 +54,6 @@ public final class Link {
         this.table = table;
         this.id = id;
         this.codec = codec;
-        this.roundTrip = roundTrip;
         this.listener = listener;
         sendQueue = new RetransmissionQueue(table, id.peer(), roundTrip, this::recordLoss, this::reportStall);
         acknowledgmentTimer = new DeadlineTimer(table.environment, this::sendAcknowledgment);
@@ -82,14 +80,7 @@ public final class Link {
         if (monitored && responseTimer != null && cell.role() == Cell.Role.LAST) {
             responseTimer.recordRequest();
         }
-        byte[] datagram = encodePacket(DatagramType.CELL, monitored, cell);
-        sendQueue.sendCell(cell.sequence(), monitored, datagram);
-        if (cell.role() != Cell.Role.BACKGROUND
-                && roundTrip.getMeanMillis() > 185
-                && table.hasSlack()
-                && table.acquireAcknowledgment()) {
-            table.environment.transport().send(id.peer(), datagram);
-        }
+        sendQueue.sendCell(cell.sequence(), monitored, encodePacket(DatagramType.CELL, monitored, cell));
     }
 
     /** Sends a {@code LINK_ACK}, which also refreshes a NAT mapping. */
