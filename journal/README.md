@@ -14,6 +14,7 @@ each decision; [docs](../docs) has the current ones.
 - [What random scenarios and a cold start found in the catch-up](catch-up-failures.md)
 - [Recovery after many floodfills lose their disks](erased-floodfills.md)
 - [Polls while the roster changes](polls-during-changes.md)
+- [Removals before the removal delay](early-removals.md)
 - [The remaining failed calls](remaining-failed-calls.md)
 - [Obsolete versions at replicas and proxies](obsolete-versions.md)
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)

@@ -39,7 +39,7 @@ roster to each other, and then voted fresh. Within a minute the running routers 
 | Wait for 3 founders that kept their roster, if any reply shows another | Not built: one liar could block a restart, and 2 erased founders of 3 would wait forever. |
 | Erased voters count toward the quorum, and abstain (chosen) | The seed passes, and so does a directed test that fails without the change. A liar chooses the roster if it is the only founder that replies beside a majority of erased ones. |
 
-909546 reproduces only on `56f709fd`, and is not traced.
+909546 reproduces only on `56f709fd`, and passes there with the same change.
 
 ## Result
 

@@ -25,3 +25,43 @@ plain first hop, and kept unreachable floodfills as first hops for two rounds. T
 8 blind paths after late ones, and replacing a floodfill first hop that has not acknowledged within a second. They were not measured separately.
 
 **What remains.** A floodfill that serves as a first hop sees the origin, as every first hop does ([threat model](../docs/threat-model.md)).
+
+## Polls instead of pings
+
+The design proposed that polls fill one reachability table, which would take the survey, the fallback, `PeerMonitor` and `RosterRefresher` from 955 lines to 650.
+In a prototype, each poll recorded its silent peers, and a new one caused a wide poll. On `c8fa0cb1`, with 300 even splits and mass outages from seed 4,100,000:
+
+| Source of reachability | Failing seeds |
+|---|---|
+| Polls, 20 to 25 s apart | 14 |
+| Polls, 4 to 5 s apart | 6 |
+| **Pings, 1 s apart** | 1 |
+
+A lookup has 10 s, so the survey stays. The two kinds of early poll became one, which removed 24 lines; the four classes have 874.
+A fixed ping timeout of 1 s would remove about 15 more and made no difference below, but missed the recovery limit of `FloodfillFallbackTest`.
+
+## The first tunnel after a partition
+
+On links of up to 400 ms, a reader that loses all its relays needs 5 to 7 s for a new tunnel: 2 s until a request is overdue, 2 s for probes, 1 s for ordinary builds and 0.8 s
+for the fallback's. One more loss or fault then fails the call. To count near misses, a patched build always selected such links and 2% loss, and shortened the calls' timeout.
+The patterns are even splits, mass outages and rollbacks. Each figure is one run's failed calls, and differences of a fifth may be noise.
+
+| Variant | 6.5 s, 750 seeds from 4,300,000 | 6.8 s, 1,500 seeds from 4,320,000 |
+|---|---|---|
+| None | 111 and 109 | 135 |
+| A fixed ping timeout | 107 | |
+| A: an outage is an eighth of a small table, not a quarter | 107 | |
+| B: in an outage, build at the first overdue tunnel | 114 | |
+| A and B | 84 | |
+| B, and always at the second overdue tunnel | 86 | |
+| Start the fallback after 0.5 s without an outage too | 60 | |
+| That, but only through plain first hops | 99 | |
+| **C: a survey that finds no one silent suppresses no later one** | | 111 |
+| C and 4 pings a round | | 100 |
+| C, and B from an eighth | | 114 |
+| A, B and C | | 74 |
+| That, and builds at the first missed probe | | 97 |
+
+The patched generator rejected one scenario, which ended each run of the first column after 700 seeds or more. Every large gain comes with taking a floodfill as
+a first hop on less evidence, and that floodfill sees the origin's address. So we kept only C, and this cause remains: seeds 4100262, 4404843, 4503467 and 4813515.
+In 4432107 a tunnel's probe timeout was 6.7 s, apparently because a pause had entered its round-trip estimate.

@@ -71,11 +71,12 @@ These changes widen excuses.
 | 258543, 868463 | The seniors were cut off, and the record had apparently expired by the reader's clock, which was 25 s ahead. The clock was corrected under 2 s before the deadline, and its verification waited 2 s for silent peers. | [Corrected](tolerated-clock-errors.md). |
 | 274352 | The reader dated its queries 23 s ahead, apparently by samples from a step that had been undone. Replicas had then stepped back by 50 s, and dropped the queries as future-dated. | [Corrected](tolerated-clock-errors.md). |
 | 668441 | Failed publishes stored a version only in the old epoch, because the new replicas were paused. A reader accepted it, and had to refuse the older version after the rotation. | [Corrected](tolerated-clock-errors.md). |
-| 271247 | A partition healed during the final probes, and half of the floodfills removed 1 to 6 members. Those found their entries disputed, and refused stores for 75 s. | Passes by its timing. |
+| 271247 | A partition healed during the final probes, and half of the floodfills removed 1 to 6 members. Those found their entries disputed, and refused stores for 75 s. | Its scenario passes with 80 other seeds; see [early removals](early-removals.md). The 75 s remain. |
 | 233356 | A version's date was ahead, apparently inherited from a forward step. A backward step during the publish made it future-dated. | [Corrected](tolerated-clock-errors.md). |
 | 284368, 330342 | A partition broke all tunnels, and the first new one took 5 to 7 s. The lookups repeated on the broken tunnels every 400 ms and then sent nothing for 2 s, in 330342 although a new tunnel existed. We infer an empty hedge budget. | Pass by their timing. |
-| 312266 | After a restart with an empty disk, a poll, two clock probes and a survey each waited for paused floodfills. | Passes by its timing. |
-| 246506 | 3 of 4 floodfills lost their disks, and had no relay sample for 15 s. | Passes; the faster polls save only about 1 s of that. |
+| 312266 | After a restart with an empty disk, a poll, two clock probes and a survey each waited for paused floodfills. | A floodfill's first sample now waits 1 s instead of 2. The scenario passes with 80 other seeds. |
+| 246506 | 3 of 4 floodfills lost their disks, and had no relay sample for 15 s. | Unchanged. The scenario passes with 80 other seeds. |
+| 4815915 on `b628d9e2` | All replicas were rolled back. We infer that the reader had remembered the lost version in a call that its wrong clock then failed, so the history does not show why it refuses the older one. | Open. |
 
 By the code, a floodfill whose first pings fall into a partition excludes those relays from its pool until their next versions, which would explain the sample in 271334.
 Ignoring a round in which no relay answers would let a flood of false records direct repeated pings at a third party (R13), so we kept the rule.

@@ -429,3 +429,8 @@ None excuses an answer. Each has tests of both sides, and no former assertion ch
 
 `FastHedgingTest.refusalOfARelayPreventsFastHedges` forbade the [hedge when time runs out](calls-after-a-surge.md#a-hedge-under-congestion). Its assertions now run unchanged in two tests, for an identity
 with many calls and for a router under pressure. A third fixes the exact times of the hedges that are allowed.
+
+## A return between two probes
+
+`IsolationTest.floodfillThatReturnsBetweenTwoProbesExpiresBeforeASaveCanLeaveIt` needed a return of 4 s to go undetected, and [faster probes](early-removals.md) now detect it.
+It became a case of `floodfillThatReturnsAndDropsProbesExpiresBeforeASaveCanLeaveIt`, in which the floodfill drops the probes. Its times and assertions are unchanged.
