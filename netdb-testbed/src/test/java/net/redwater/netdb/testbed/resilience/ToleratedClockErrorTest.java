@@ -186,8 +186,32 @@ class ToleratedClockErrorTest {
         paused.forEach(floodfill -> floodfill.setPaused(false));
         network.advanceTime(4000);
 
-        assertThat(early)
-                .allMatch(router -> router.getNode().getClock().getWallTimeMillis() == network.getTimeMillis());
+        assertThat(early).allMatch(this::hasRightTime);
+    }
+
+    /** Only the 4 right floodfills are verified, so the median is right before any quorum confirms it. */
+    @Test
+    void routersReturnToTheirSystemClocksSecondsAfterAQuorumConfirmsAnUnchangedMedian() {
+        List<SimulatedRouter> early = network.getRouters().subList(16, 20);
+        List<SimulatedRouter> wrong = network.getRouters().subList(4, 12);
+        Stream.concat(early.stream(), wrong.stream()).forEach(router -> router.stepClock(-50_000));
+        network.advanceTime(30_000);
+        // Restarts on distinct times leave no jump from which the former time follows.
+        wrong.forEach(SimulatedRouter::crash);
+        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(floodfill.getIndex() % 2 == 0 ? 300_000 : 600_000));
+        wrong.forEach(SimulatedRouter::start);
+        early.forEach(router -> router.stepClock(50_000));
+        network.advanceTime(30_000);
+        assertThat(early).noneMatch(this::hasRightTime);
+
+        wrong.forEach(floodfill -> floodfill.stepClock(floodfill.getIndex() % 2 == 0 ? -300_000 : -600_000));
+        network.advanceTime(3000);
+
+        assertThat(early).allMatch(this::hasRightTime);
+    }
+
+    private boolean hasRightTime(SimulatedRouter router) {
+        return router.getNode().getClock().getWallTimeMillis() == network.getTimeMillis();
     }
 
     /** Returns a service whose record is dated 45 s ahead. */

@@ -83,10 +83,7 @@ public final class ClockVerifier {
         if (comparison.samples().isEmpty() || (probing && everVerified)) {
             return;
         }
-        long correctionMillis = clock.getCorrectionMillis();
-        if (comparison.disputesAdjustment(0)
-                || disputesMedian(comparison)
-                || (correctionMillis != 0 && comparison.confirmsAdjustment(-correctionMillis))) {
+        if (comparison.disputesAdjustment(0) || showsChange(comparison)) {
             startProbing();
             return;
         }
@@ -298,16 +295,18 @@ public final class ClockVerifier {
     private void checkForCorrection() {
         scheduleCorrectionCheck();
         compareClocks(SMALL_PROBE_PEER_COUNT, true, (comparison, replies) -> {
-            if (disputesMedian(comparison)) {
+            if (showsChange(comparison)) {
                 startProbing();
             }
         });
     }
 
-    /** Returns whether the floodfills have left the median of the earlier samples, which dates this router's queries. */
-    private boolean disputesMedian(ClockComparison comparison) {
+    /** Returns whether the floodfills have left the median that dates queries, or confirm a system clock that is not in use. */
+    private boolean showsChange(ClockComparison comparison) {
+        long correctionMillis = clock.getCorrectionMillis();
         return comparison.disputesAdjustment(
-                -context.clockOffsets().getMedianMillis().orElse(0));
+                        -context.clockOffsets().getMedianMillis().orElse(0))
+                || (correctionMillis != 0 && comparison.confirmsAdjustment(-correctionMillis));
     }
 
     private void recordSamples(ClockComparison comparison, long adjustmentMillis) {
