@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -70,9 +71,11 @@ final class ClockFaultTranslator {
                 .distinct()
                 .filter(step -> step.findReplayWindow(restartMillis).untilMillis()
                                 > step.findReplayWindow(restartMillis).fromMillis()
-                        && isShared(
-                                step.interval().fromMillis(),
-                                other -> other.interval().equals(step.interval())))
+                        && LongStream.of(
+                                        step.interval().fromMillis(),
+                                        step.findReplayWindow(restartMillis).fromMillis())
+                                .anyMatch(timeMillis -> isShared(
+                                        timeMillis, other -> other.interval().equals(step.interval()))))
                 .map(step -> createFault(
                         FaultInterval.Kind.REPLAY_WINDOW,
                         step.findReplayWindow(restartMillis),

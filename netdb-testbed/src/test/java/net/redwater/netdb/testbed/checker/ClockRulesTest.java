@@ -197,6 +197,16 @@ class ClockRulesTest {
                 .isEmpty();
     }
 
+    @Test
+    void stepWhileAllFloodfillsAreDownIsSharedByThoseThatRestart() {
+        String crash = ", { at = '9s', kind = 'crash', duration = '2s', role = 'floodfill', percent = 100 }";
+
+        assertThat(translateFaults("10m", formatStep(4, "backward") + crash, REPLAY_WINDOW))
+                .containsOnly(new Period(11_000_000, 61_000_000));
+        assertThat(translateFaults("10m", formatStep(3, "backward") + crash, REPLAY_WINDOW))
+                .isEmpty();
+    }
+
     /** A record lives for 1.1 republish intervals. */
     @Test
     void stepThatCanExpireARecordDuringItsPublishIsAWrongClock() {
