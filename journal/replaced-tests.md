@@ -410,7 +410,7 @@ Both changes widen an excuse to what `docs/guarantees.md` already stated, and ha
 | 2015690 (promise 3) | A store and its repetition to one replica were lost. 11 s later every holder was erased or cut off. The checker assumed that this replica held the version. In 3438901, on a later commit, a replica had refused the store 0.3 s after its start, and the 3 holders were suspended 27 s later. A router that repeated stores after the save would pass both seeds, but not a fault that follows at once. | Drops that assumption if the replica's snapshots lack the version. With fewer than a third of the closest faulty, every replica must still hold it. |
 | 2028516 | 2 of 7 floodfills restarted with old disks, crashed 1.4 s later, and restarted 0.3 s before 2 others paused. Those 4 can make a save. The checker took the second restart for one with kept disks. | Counts a disk as lost until its floodfill has run for 5 s. |
 
-## Three wider excuses for clocks
+## Four wider excuses for clocks
 
 None excuses an answer. Each has tests of both sides, and no former assertion changed; `ClockComparisonTest` only builds its comparisons differently.
 
@@ -419,6 +419,7 @@ None excuses an answer. Each has tests of both sides, and no former assertion ch
 | 2017580 (promise 3) | Steps of +1 h and -1 h cancelled on a publisher's system clock, and most floodfills kept it an hour ahead. No replica may copy that version. | Dates a publish by the forward steps that overlap it, if its router shares a majority's error. |
 | 3136716 | A publisher that was 25 s ahead with most floodfills inherited the date of an earlier step of 90 s. It must not shorten that record's life, and a reader with a right clock must refuse it. | Lets a future-dated predecessor excuse a failed lookup while the service's newest save is itself dated beyond the skew. |
 | 3421195 | A rollback of all floodfills lost the newest save. Its predecessor had expired only by the reader's system clock, which was 50 s ahead. | Excuses `UNAVAILABLE` for an ambiguous expiry also if the newest save is lost, outside promise 1's precondition. |
+| 4818031 | 1 of 3 floodfills stepped by 25 s while all were down. A restarted replica whose median is that clock must take queries for replays. | Counts the third that shares a step also among the floodfills that reply at the restart. |
 
 ## The test of yielding classes
 

@@ -22,6 +22,9 @@ Each correction has a test that fails without it. Their effects on the failure r
 | 3585452 | The publish time kept an offset of +25 s while the router refused the floodfills' -50 s. | A refusal drops the offset. |
 | 2005429 | A probe ended at 6 of 7 replies, of which 3 had run throughout, and took one machine's suspend for the network's. | It awaits replies that could change that. |
 | 3406133, 3420317 | A poll from before a suspend ended an isolation, and `a0c91429` delayed the next by up to 10 s. | The usual interval bounds that delay. |
+| 3457452 | **A wrong answer.** A publisher's clock was corrected while all floodfills stayed an hour behind. It kept their time, and superseded its live record with an expired one. | A system clock that the floodfills' former time confirms now precedes the wall time, which deletes a condition. |
+| 3635084 | A router kept an error of 50 s until its next poll after the floodfills' correction. | The checks every 2 s apply from half the skew. That alone left the seed failing; they now start a probe on the same condition as polls. |
+| 3624335 | 3 of 6 samples were 50 s behind, and restarted replicas dropped the queries that they dated. | Of two middle clocks the later is the median. A sample with a wrong majority still does this. |
 
 We had blamed 258543 and 868463 on a verification that waits for silent peers. No verification is fast enough for a correction just before the deadline.
 The lookup already had a read, and needed only to judge it by the system clock.
@@ -46,6 +49,29 @@ Only the last was built.
 | Inherit only up to the time before recent steps | A publisher that restarts on a slow clock knows of no step, and would shorten its record's life again. |
 | Accept records that are two skews ahead | Retention, epochs and the closing of gaps all rest on one skew. |
 | **Sign again after a refusal by a third of the seniors** | It costs a round trip, and only when readers would refuse the record too. |
+
+## Runs
+
+All seeds are from 3,000,000 on. The patterns of the last row are a quarter of all seeds.
+
+| Code | Selection | Seeds | Failing | Of those, caused by time |
+|---|---|---|---|---|
+| `1dedf6f2` | Clock steps, suspends and `COMBINED` | 12,900 | 8 | 3: 3406133, 3420317, 3421195 |
+| About `6c8e59f1` | The same without `CLOCK_STEPS`, with `ROTATION` and `LAPSED_SERVICE` | 7,900 | 1 | 0 |
+| `19195ee2` | Shared steps, suspends and `COMBINED` | 5,400 | 1 | 1: 3624335 |
+| `19195ee2` | Two steps of 25 or 50 s, unseen | 236 | 0 | 0 |
+| `19195ee2` | Two steps that overlap or follow within 5 s | 1,680 | 4 | 4 |
+| With the correction of 3457452 | The same among 900,000 seeds, partly seen before | 3,723 | 4 | 4, none a wrong answer |
+| `d039d589` | Clock steps, suspends and `COMBINED`, all but about 300 unseen | 12,000 | 2 | 0 |
+
+## Open causes
+
+| Seeds | Cause |
+|---|---|
+| 3407307, 3802224, 3993099; we infer 3444399 and 3977264 | A partition breaks all tunnels, and the first new one comes too late. |
+| 3432491 | A floodfill restarts in an outage. Its clock takes about 3 s, and its first tunnel 4 s more. |
+| 3447628 | A publisher added an offset of 25 s to a shared step of 90 s. The checker allows for the step only. |
+| 3626444, 3762860 | Most floodfills restarted within a second of a step, and later took its correction for a backward step. [The guarantees](../docs/guarantees.md) state such a failure, and the checker does not excuse these cases. |
 
 ## Size
 
