@@ -435,3 +435,21 @@ with many calls and for a router under pressure. A third fixes the exact times o
 
 `IsolationTest.floodfillThatReturnsBetweenTwoProbesExpiresBeforeASaveCanLeaveIt` needed a return of 4 s to go undetected, and [faster probes](early-removals.md) now detect it.
 It became a case of `floodfillThatReturnsAndDropsProbesExpiresBeforeASaveCanLeaveIt`, in which the floodfill drops the probes. Its times and assertions are unchanged.
+
+## A model's review of the changes since `a6b0eaa7`
+
+A model that had written none of them read every changed test and checker rule. No scenario, generator or schedule of `tools/promise-check` had changed.
+
+| Change | Verdict |
+|---|---|
+| A replica that missed the store is no source | Accepted, because it is promise 3's stated precondition. A router that repeated stores could have passed both seeds, so "no router can succeed" holds only for an immediate fault. |
+| A disk stays lost until its floodfill has run for 5 s | Accepted. It applies only within one merged outage. |
+| A publish is dated by overlapping forward steps | **Too wide, and narrowed.** It excused failures for the whole step although the saved record had the right date, as in its own test. The save's date must now have been beyond the skew. Two tests give their saves that date, and a new case fails without the change. A first version compared the date with each snapshot's time, and falsely reported seed 7702700. |
+| An inherited future date | Accepted. The newest save must itself be beyond the skew, so the reader must refuse it. |
+| An ambiguous expiry after a lost save | **Too wide, and narrowed.** Any ambiguous save sufficed, although a live one between it and the lost one survived. Every newer save must now be lost: `lostSaveExcusesNoFailureIfALiveOneSurvives`. |
+| `floodsDoNotBorrowBetweenBurstsOfRefusedLookups` | **Deleted without a replacement.** `floodsDoNotDisplaceShortBurstsOfLookups` now runs its workload and requires 97% of the lookups' goodput. With bursts of 600 ms per second instead of 300, lookups get 54% of the uplink, against 62% with yielding and 64% without floods. No test bounds that. |
+| `refusalOfARelayPreventsFastHedges` | Accepted as a change of the specification: the former case now has 4 hedges, at exact times. |
+| A return between two probes | Accepted. The return is still undetected, and the removal and the expiry are still required. |
+| `falseDepartureReportsRemoveNoOne` | As strict: the liar states a clock for which its removal times still count. |
+| Tests of proxies, referrals and hot key levels | They follow the new constants. Two use a crowd of 5 to keep their assertions of one answer, and a new test covers smaller crowds. |
+| `BUSY` instead of `UNAVAILABLE` for a delayed publish that only seniors hold | A product change with an effect on the check: later lookups are no longer judged against that version. |

@@ -76,6 +76,26 @@ class LoadControlTest {
     }
 
     @Test
+    void floodsDoNotDisplaceShortBurstsOfLookups() {
+        assertThat(countAdmittedLookups(true)).isGreaterThan(countAdmittedLookups(false) * 97 / 100);
+    }
+
+    private int countAdmittedLookups(boolean offersFloods) {
+        int lookupCount = 0;
+        for (int millis = 0; millis < 30_000; millis++) {
+            for (int count = 0; millis % 1000 < 300 && count < 5; count++) {
+                lookupCount += offerRequest(TrafficClass.LOOKUP, random.nextLong(), drawSource()) ? 1 : 0;
+            }
+            if (offersFloods) {
+                offerRequest(TrafficClass.FLOOD, random.nextLong(), drawSource());
+            }
+            network.getScheduler().advanceTime(1);
+        }
+        network.getScheduler().advanceTime(10_000);
+        return lookupCount;
+    }
+
+    @Test
     void burstsOfAllClassesDoNotAddUpToAStandingQueue() {
         for (int millis = 0; millis < 2000; millis++) {
             for (TrafficClass trafficClass : List.of(

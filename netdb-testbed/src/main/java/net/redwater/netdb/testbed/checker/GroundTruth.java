@@ -244,8 +244,12 @@ final class GroundTruth {
     /** Returns whether a majority's clock error may have dated the record of {@code publish} beyond the skew after {@code wallMillis}. */
     boolean isFutureDated(Operation publish, long wallMillis) {
         long maxDateMillis = wallMillis + clockBounds.maxErrorMillis();
+        // A save whose date was within the skew from its start has not been signed by the wrong time.
+        long maxToleratedDateMillis = Math.min(wallMillis, publish.startMicros() / 1000)
+                + clockBounds.maxErrorMillis()
+                - clockBounds.usualErrorMillis();
         return sharesMajorityClockError(publish)
-                ? getMaxSigningTimeMillis(publish) > maxDateMillis
+                ? getMaxSigningTimeMillis(publish) > maxDateMillis && mayBeDatedAfter(publish, maxToleratedDateMillis)
                 : mayBeDatedAfter(publish, maxDateMillis)
                         && getRouter(publish.routerIndex())
                                 .hasFault(fault -> keepsMajorityTime(fault, publish)

@@ -1,6 +1,6 @@
 package net.redwater.netdb.testbed.checker;
 
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
@@ -102,22 +102,28 @@ public final class HistoryChecker {
         integrity.checkLookup(lookup, key);
         answers.checkLookup(lookup, key);
         boolean overloaded = overload.excusesLookup(lookup, () -> key.getReplicaSets(lookup));
-        boolean requiredVersionLost = lookup.outcome() == Outcome.UNAVAILABLE
-                && streamRequiredVersions(lookup, key, integrity)
-                        .anyMatch(publish -> answers.isSaveLost(lookup, publish, key));
+        boolean requiredVersionLost =
+                lookup.outcome() == Outcome.UNAVAILABLE && isRequiredVersionLost(lookup, key, integrity, answers);
         statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded, requiredVersionLost));
     }
 
     /**
-     * Returns the versions whose loss leaves {@code lookup} no answer. Promise 2 forbids any that is older than one that the reader has
-     * seen, and the predecessor of the newest save may have expired by the reader's clock alone.
+     * Returns whether lost versions leave {@code lookup} no answer. Promise 2 forbids any version that is older than one that the reader has
+     * seen, and the newest surviving save may have expired by the reader's clock alone.
      */
-    private Stream<Operation> streamRequiredVersions(Operation lookup, KeyHistory key, IntegrityChecker integrity) {
-        boolean isExpiryAmbiguous =
-                key.streamSaves().anyMatch(save -> truth.getClockBounds().isExpiryAmbiguous(lookup, save));
-        return Stream.concat(
-                integrity.streamAcceptedPublishes(lookup, key),
-                Stream.ofNullable(isExpiryAmbiguous ? key.findNewestSave(lookup.startMicros()) : null));
+    private boolean isRequiredVersionLost(
+            Operation lookup, KeyHistory key, IntegrityChecker integrity, AnswerChecker answers) {
+        Predicate<Operation> isLost = publish -> answers.isSaveLost(lookup, publish, key);
+        Predicate<Operation> isAmbiguous = save -> truth.getClockBounds().isExpiryAmbiguous(lookup, save);
+        if (integrity.streamAcceptedPublishes(lookup, key).anyMatch(isLost)) {
+            return true;
+        }
+        Operation survivingSave = key.streamSaves().anyMatch(isAmbiguous)
+                ? key.findNewestSave(lookup.startMicros(), isAmbiguous.or(isLost.negate()))
+                : null;
+        return survivingSave != null
+                && isAmbiguous.test(survivingSave)
+                && !survivingSave.equals(key.findNewestSave(lookup.startMicros()));
     }
 
     private void checkPublish(Operation publish, AnswerChecker answers, OverloadModel overload) {

@@ -25,6 +25,19 @@ class ClockRulesTest {
 
     private final SyntheticRun run = new SyntheticRun();
 
+    @Test
+    void lostSaveExcusesNoFailureIfALiveOneSurvives() {
+        run.addSave(1, true);
+        run.addAcknowledgment(500, 15, run.addSave(500, true));
+        run.addSave(600, true);
+        run.addFault(
+                FaultInterval.Kind.DISK_LOSS, 605, 606, IntStream.range(8, 15).toArray());
+        run.setReaderClockOffset(50);
+        run.addLookup(630, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isOne();
+    }
+
     /** The first record expires at 661 s. A reader that is 50 s ahead cannot deny it, and would find the second if that had survived. */
     @ParameterizedTest
     @CsvSource({"8, 50, 0", "8, 0, 1", "2, 50, 1"})

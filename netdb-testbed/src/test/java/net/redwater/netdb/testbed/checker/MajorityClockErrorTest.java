@@ -43,7 +43,7 @@ class MajorityClockErrorTest {
     void excusesAFailureOnlyWhileAVersionSignedAtTheCorrectionMayBeFutureDated(
             int stepSeconds, int lookupSecond, int violationCount) {
         stepClocks(SyntheticRun.PUBLISHER, 12, stepSeconds);
-        run.addSave(20, true);
+        addSaveWithDate(20, 20 + Math.max(0, stepSeconds));
         run.addLookup(lookupSecond, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
@@ -66,11 +66,12 @@ class MajorityClockErrorTest {
 
     /** The publisher's system clock is right, and the floodfills outvote it only if half of them are ahead. */
     @ParameterizedTest
-    @CsvSource({"12, 0", "11, 1"})
-    void publisherWhoseTwoStepsCancelEachOtherMayKeepTheMajoritysTime(int floodfillCount, int violationCount) {
+    @CsvSource({"12, 3600, 0", "11, 3600, 1", "12, 0, 1"})
+    void publisherWhoseTwoStepsCancelEachOtherMayKeepTheMajoritysTime(
+            int floodfillCount, int dateOffsetSeconds, int violationCount) {
         stepClocks(SyntheticRun.PUBLISHER, floodfillCount, 3600);
         stepClocks(SyntheticRun.PUBLISHER, 0, -3600);
-        run.addSave(15, true);
+        addSaveWithDate(15, 15 + dateOffsetSeconds);
         run.addLookup(60, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isEqualTo(violationCount);
@@ -178,6 +179,11 @@ class MajorityClockErrorTest {
         run.addLookup(709.5, SyntheticRecords.createFound(version, true));
 
         assertThat(run.countFindings(FindingKind.PROMISE_2)).isOne();
+    }
+
+    private void addSaveWithDate(int second, int dateSecond) {
+        long version = SyntheticRun.toMicros(dateSecond) / 1000;
+        run.addPublish(second, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
     }
 
     /** Steps the clocks of a router and of the first floodfills from 10 s until 20 s. */
