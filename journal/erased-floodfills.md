@@ -37,9 +37,10 @@ roster to each other, and then voted fresh. Within a minute the running routers 
 |---|---|
 | Erased votes count as silence | Not built: a network whose founders are all erased could never restart. |
 | Wait for 3 founders that kept their roster, if any reply shows another | Not built: one liar could block a restart, and 2 erased founders of 3 would wait forever. |
-| Erased voters count toward the quorum, and abstain (chosen) | The seed passes, and so does a directed test that fails without the change. A liar chooses the roster if it is the only founder that replies beside a majority of erased ones. |
+| Erased voters count toward the quorum, and abstain beside any other voter (`c8fa0cb1`) | 1103050 and 909546 pass. But a review showed by a test that one lying founder then chooses the roster of 6 erased ones. |
+| They abstain beside 3 other voters, or 2 of up to 5, which a poll trusts anyway (chosen) | 1103050 passes, and so do directed tests of it and of the liar. 909546 on `56f709fd` still fails with this change, so it had fewer such voters. |
 
-909546 reproduces only on `56f709fd`, and passes there with the same change.
+In that case the erased founders could copy from the floodfills that a minority names without adopting its roster, because records are signed. That is not built.
 
 ## Result
 

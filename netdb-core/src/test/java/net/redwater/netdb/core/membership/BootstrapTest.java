@@ -57,11 +57,31 @@ class BootstrapTest {
 
     @Test
     void erasedFoundersAdoptTheRosterOfTheFoundersThatKeptIt() {
-        MembershipCluster cluster = new MembershipCluster(7);
+        MembershipCluster cluster = new MembershipCluster(16);
         cluster.addRouter();
         cluster.addRouter();
-        MembershipCluster.startAsTable(cluster.getRouters(0, 9));
-        cluster.waitForAgreement(9, 5000);
+        MembershipCluster.startAsTable(cluster.getRouters(0, 18));
+        cluster.waitForAgreement(18, 5000);
+
+        // The seeds are silent, so each poll awaits the 3 founders that have kept their disks.
+        cluster.getRouters(0, 4).forEach(MembershipRouter::pause);
+        for (MembershipRouter founder : cluster.getRouters(7, 16)) {
+            founder.crash();
+            founder.getHost().getStorage().eraseTables();
+            founder.start(Membership::recordRestart);
+        }
+
+        cluster.advanceTime(8000);
+        cluster.getRouters(0, 4).forEach(MembershipRouter::resume);
+        cluster.assertThroughout(
+                60_000, router -> assertThat(router.getFloodfills()).hasSize(18));
+    }
+
+    @Test
+    void singleLyingFounderDoesNotChooseTheRosterOfErasedFounders() {
+        MembershipCluster cluster = MembershipCluster.start(7, 0);
+        List<Floodfill> falseTable = cluster.createUnreachableFloodfills(30);
+        LyingVoter.install(cluster, cluster.getRouter(0), falseTable);
 
         for (MembershipRouter founder : cluster.getRouters(1, 7)) {
             founder.crash();
@@ -69,9 +89,8 @@ class BootstrapTest {
             founder.start(Membership::recordRestart);
         }
 
-        cluster.advanceTime(2000);
         cluster.assertThroughout(
-                60_000, router -> assertThat(router.getFloodfills()).hasSize(9));
+                60_000, router -> assertThat(router.getFloodfills()).doesNotContainAnyElementsOf(falseTable));
     }
 
     @Test

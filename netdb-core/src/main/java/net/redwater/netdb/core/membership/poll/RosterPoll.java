@@ -197,12 +197,13 @@ public final class RosterPoll {
                 .toList();
         hotKeyVotes = votes.stream().map(received -> received.vote().hotKeys()).toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();
+        // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
+        int minVoterCount = sample.peers().size() <= 5 ? 2 : 3;
         // Erased voters abstain, or they would confirm the founders' roster to each other and then outvote the network.
-        if (!votes.stream().allMatch(ReceivedVote::isErased)) {
+        if (votes.stream().filter(received -> !received.isErased()).count() >= minVoterCount) {
             votes.removeIf(ReceivedVote::isErased);
         }
-        // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
-        boolean hasEnoughFresh = freshVotes.size() >= (sample.peers().size() <= 5 ? 2 : 3);
+        boolean hasEnoughFresh = freshVotes.size() >= minVoterCount;
         boolean sufficient = switch (requirement) {
             case MAJORITY -> hasMajority;
             case MAJORITY_OR_FRESH -> hasMajority || hasEnoughFresh;
