@@ -347,13 +347,14 @@ final class AttemptScheduler {
         }
     }
 
-    /** A publisher's backoff can take most of a call. Unless there was a refusal, an attempt that would be answered too late starts earlier. */
+    /** A backoff can take most of a call. Unless there was a refusal, it leaves the time of two attempts, or else of one. */
     private long limitBackoffMillis(long delayMillis) {
         long remainingMillis = deadlineMillis - context.getMonotonicMillis();
-        long maxDelayMillis = remainingMillis - 2 * (attempts.getOverdueMillis() - attempts.getLatestStartMillis());
-        return refused || maxDelayMillis <= 0 || delayMillis >= remainingMillis
-                ? delayMillis
-                : Math.min(delayMillis, maxDelayMillis);
+        long attemptMillis = attempts.getOverdueMillis() - attempts.getLatestStartMillis();
+        long maxDelayMillis = remainingMillis - (remainingMillis > 2 * attemptMillis ? 2 : 1) * attemptMillis;
+        // A publisher's backoff outlasts its operations, and must slow them during an outage.
+        boolean endsOperation = delayMillis >= remainingMillis && settings.rank() != AttemptQueue.Rank.LOOKUP;
+        return refused || maxDelayMillis <= 0 || endsOperation ? delayMillis : Math.min(delayMillis, maxDelayMillis);
     }
 
     private void recordRefusal(Attempt attempt) {

@@ -104,6 +104,21 @@ class BusyClientTest {
     }
 
     @Test
+    void lookupSucceedsIfTheReplicasBecomeReadyOneAttemptBeforeItsDeadline() {
+        fixture.publish(1);
+        for (int index = 0; index < 10; index++) {
+            fixture.getClosest()
+                    .forEach(router -> router.handlerOverrides.put(
+                            RequestType.LOOKUP, request -> request.refuse(new DirectoryReply.NotReady().encode())));
+            fixture.network
+                    .getScheduler()
+                    .schedule(8_500, () -> fixture.getClosest().forEach(router -> router.handlerOverrides.clear()));
+
+            assertThat(fixture.lookup()).isInstanceOf(OperationResult.Found.class);
+        }
+    }
+
+    @Test
     void silentReplicasAreNotAskedByEveryAttempt() {
         List<IncomingRequest> queries = new ArrayList<>();
         fixture.getClosest().forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, queries::add));
