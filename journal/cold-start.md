@@ -145,3 +145,16 @@ ran alternately, and differ in other mechanisms too. All four restarts recovered
 |---|---|---|---|---|
 | `a6b0eaa7` | 9,638; 10,538 | 6,217; 3,146 | 75; 70 s | 4,117; 4,381 |
 | `064530b4` | 4,505; 2,572 | 238; 688 | 65; 55 s | 4,847; 5,959 |
+
+### Result on 100 machines
+
+The whole scenario on 100 other machines (`07ee83a6`), whose median was 32% busy at the steady load. The processes got SIGKILL 1 s after the scenario's crash, so the
+page cache survived, unlike in the power losses above. One run; failures count by their end.
+
+| Seconds after the restart | 20 | 25 | 30 | 35 | 40 | 45 | 60 |
+|---|---|---|---|---|---|---|---|
+| Lookups failed in the last 5 s | 18,145 | 9,572 | 1,537 | 121 | 3 | 0 | 0 |
+| Services saved, of 15,000 | 1,513 | 4,565 | 9,128 | 12,955 | 14,186 | 14,963 | 15,000 |
+
+Of the lookups that ended after 30 s, 99.95% succeeded, and of those that began then, all. Most of the gain over the 72% above is not ours: `a6b0eaa7`
+already had 98.7% on the first set of these faster machines. No restart that fails to recover was reproduced, with either commit.
