@@ -157,4 +157,4 @@ page cache survived, unlike in the power losses above. One run; failures count b
 | Services saved, of 15,000 | 1,513 | 4,565 | 9,128 | 12,955 | 14,186 | 14,963 | 15,000 |
 
 Of the lookups that ended after 30 s, 99.95% succeeded, and of those that began then, all. Most of the gain over the 72% above is not ours: `a6b0eaa7`
-already had 98.7% on the first set of these faster machines. No restart that fails to recover was reproduced, with either commit.
+already had 98.6% on the first set of these faster machines. No restart that fails to recover was reproduced, with either commit.
