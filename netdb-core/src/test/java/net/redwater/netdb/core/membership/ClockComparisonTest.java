@@ -108,6 +108,15 @@ class ClockComparisonTest {
     }
 
     @Test
+    void peersThatDisputeBothTimesPreferTheCloserOne() {
+        ClockComparison comparison = compare(75_000, 0, 0);
+
+        assertThat(comparison.disputesAdjustment(-25_000)).isTrue();
+        assertThat(comparison.prefersWallTimeTo(-25_000)).isFalse();
+        assertThat(comparison.prefersWallTimeTo(25_000)).isTrue();
+    }
+
+    @Test
     void systemClockReplacesAMedianWithWhichItAgrees() {
         List<Long> offsets = List.of(0L, 4000L, 4000L, 4000L, 5000L, 52_000L, 53_000L, 54_000L, 54_000L);
 

@@ -214,7 +214,7 @@ public final class ClockVerifier {
     /** Backward steps must not add up beyond the skew without a quorum, or this router would sign records that have expired. */
     private long chooseUnconfirmedAdjustment(ClockComparison comparison, long systemAdjustmentMillis) {
         long totalMillis = clock.getRecentAdjustmentMillis(getRetentionMillis()) + systemAdjustmentMillis;
-        return comparison.disputesAdjustment(systemAdjustmentMillis)
+        return comparison.prefersWallTimeTo(systemAdjustmentMillis)
                         || (systemAdjustmentMillis < 0 && totalMillis < -getMaxSkewMillis())
                 ? 0
                 : systemAdjustmentMillis;

@@ -93,6 +93,12 @@ public record ClockComparison(
         return !samples.isEmpty() && 2 * countAgreeing(adjustmentMillis, getToleranceMillis()) < samples.size();
     }
 
+    /** Returns whether the replies dispute {@code adjustmentMillis}, and their median is closer to the wall time without it. */
+    public boolean prefersWallTimeTo(long adjustmentMillis) {
+        return disputesAdjustment(adjustmentMillis)
+                && Math.abs(getMedianMillis()) < Math.abs(getMedianMillis() + adjustmentMillis);
+    }
+
     /**
      * Returns what to add to the wall time: preferably what leads to the system time, else nothing, else what leads to the
      * peers' median. That needs a decisive majority, unless it is within the skew of the system time. A system time that
