@@ -153,6 +153,10 @@ final class Reconciler {
             boolean isResumed = progress.range.covers(range)
                     && progress.clockRevision == clockRevision
                     && (progress.hasObsoleteVersions || !coverageRequested);
+            if (!pacer.tryStartSession()) {
+                pacer.scheduleRetry(this::requestFirstPage);
+                return;
+            }
             ReconcileQuery.Window window = new ReconcileQuery.Window(
                     range,
                     membership.getTable().getRange(peer.getPosition()),
@@ -265,7 +269,15 @@ final class Reconciler {
         }
 
         private void fetchListedVersions() {
-            listedVersions.removeIf(version -> !store.mayBeSupersededBy(version) || skipIfNoRoom(version.routingKey()));
+            int index = 0;
+            while (index < Math.min(FetchQuery.MAX_KEY_COUNT, listedVersions.size())) {
+                StampedKey version = listedVersions.get(index);
+                if (!store.mayBeSupersededBy(version) || skipIfNoRoom(version.routingKey())) {
+                    listedVersions.remove(index);
+                } else {
+                    index++;
+                }
+            }
             if (listedVersions.isEmpty()) {
                 continuation.run();
                 return;

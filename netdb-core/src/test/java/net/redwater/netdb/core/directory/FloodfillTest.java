@@ -3,6 +3,7 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
@@ -77,6 +78,29 @@ class FloodfillTest {
         assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
         fixture.advanceTime(3500);
         assertAnswer(floodfill, saved.record().getStamp());
+    }
+
+    @Test
+    void sessionsAfterARemovalAreSpacedUnderPressure() {
+        fixture.advanceTime(125_000);
+        fixture.network.getScheduler().setLagMillis(20);
+        fixture.network
+                .getScheduler()
+                .runUntil(() -> floodfill.exchange.getLoadControl().hasStandingQueue(), 5000);
+        List<Long> startTimesMillis = new ArrayList<>();
+        fixture.floodfills
+                .values()
+                .forEach(peer -> peer.handlerOverrides.put(RequestType.RECONCILE, request -> {
+                    if (request.isSentBy(floodfill.contact)) {
+                        startTimesMillis.add(fixture.getWallMillis());
+                    }
+                    peer.server.handleRequest(request);
+                }));
+
+        fixture.removeFloodfills(fixture.getClosest().subList(1, 3));
+        fixture.network.getScheduler().runUntil(() -> startTimesMillis.size() >= 9, 20_000);
+
+        assertThat(startTimesMillis.get(8) - startTimesMillis.get(4)).isGreaterThanOrEqualTo(900);
     }
 
     @Test

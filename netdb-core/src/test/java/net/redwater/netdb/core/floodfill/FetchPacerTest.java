@@ -2,6 +2,7 @@ package net.redwater.netdb.core.floodfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.Priority;
@@ -40,6 +41,16 @@ class FetchPacerTest {
         assertThat(fetchCount).isBetween(7, 11);
         network.getScheduler().advanceTime(7000);
         assertThat(fetchCount).isEqualTo(20);
+    }
+
+    @Test
+    void spacesSessionsOnlyAfterTheStartup() {
+        pressure = 1;
+        assertThat(Stream.generate(pacer::tryStartSession).limit(2)).containsExactly(true, true);
+
+        network.getScheduler().advanceTime(120_000);
+
+        assertThat(Stream.generate(pacer::tryStartSession).limit(2)).containsExactly(true, false);
     }
 
     private void startSessions(int sessionCount) {
