@@ -26,3 +26,8 @@ of 30 s before that moment instead of 25 s, which is the most that promise 1 all
 
 In 2030634 a partition healed, its isolated readers polled, and within a second their side's 6 erased floodfills were removed. Those never became ready in the old table, which
 the readers kept for 21 s. A router now polls again 4.5 to 10 s after an isolation. One that was not isolated can still keep such a table for 25 s.
+
+## Result
+
+With all changes but the 30 s, 1 of about 9,800 unseen seeds from 4,905,000 on failed: 4969796. They had the patterns for lost disks, rollbacks, retired keys, removals, splits, mass outages,
+membership changes, small networks and stores, and combined faults. Later, 3 of 2,100 retired-key seeds from 4,520,000 on each failed one call. [These causes are open](remaining-failed-calls.md#open-causes).

@@ -78,6 +78,7 @@ These changes widen excuses.
 | 246506 | 3 of 4 floodfills lost their disks, and had no relay sample for 15 s. | Unchanged. The scenario passes with 80 other seeds. |
 | 4815915 on `b628d9e2` | All replicas were rolled back. We infer that the reader had remembered the lost version in a call that its wrong clock then failed, so the history does not show why it refuses the older one. | Open. |
 | 4969796, just before `07ee83a6` | 2 of 7 floodfills were erased, and still had gaps 14 s later, after a partition of 2 and during a pause of 2. | Not traced. |
+| 4521002, 4546474, 4567146, just before `37985dea` | Every copy of the reader's version was lost. In the two traced seeds, a new version was saved 1 s before the deadline and another call of that reader found it, so the checker no longer excused the waiting call. | Open. |
 
 By the code, a floodfill whose first pings fall into a partition excludes those relays from its pool until their next versions, which would explain the sample in 271334.
 Ignoring a round in which no relay answers would let a flood of false records direct repeated pings at a third party (R13), so we kept the rule.
