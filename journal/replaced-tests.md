@@ -453,3 +453,9 @@ A model that had written none of them read every changed test and checker rule. 
 | `falseDepartureReportsRemoveNoOne` | As strict: the liar states a clock for which its removal times still count. |
 | Tests of proxies, referrals and hot key levels | They follow the new constants. Two use a crowd of 5 to keep their assertions of one answer, and a new test covers smaller crowds. |
 | `BUSY` instead of `UNAVAILABLE` for a delayed publish that only seniors hold | A product change with an effect on the check: later lookups are no longer judged against that version. |
+
+## Two changed expectations
+
+- `ToleratedClockErrorTest.routersReturnToTheirSystemClocksSeconds…` needs routers that keep a wrong time. They now choose the time that is closer to the floodfills', so its
+  wrong floodfills are 5 and 10 minutes behind instead of ahead. Its assertions are unchanged.
+- `AttemptQueueTest` expects [large windows to grow by a sixteenth](lookup-bursts.md#growth-of-a-large-window) after a decrease, whose sizes are unchanged.

@@ -198,13 +198,13 @@ class ToleratedClockErrorTest {
         network.advanceTime(30_000);
         // Restarts on distinct times leave no jump from which the former time follows.
         wrong.forEach(SimulatedRouter::crash);
-        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(floodfill.getIndex() % 2 == 0 ? 300_000 : 600_000));
+        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(floodfill.getIndex() % 2 == 0 ? -300_000 : -600_000));
         wrong.forEach(SimulatedRouter::start);
         early.forEach(router -> router.stepClock(50_000));
         network.advanceTime(30_000);
         assertThat(early).noneMatch(this::hasRightTime);
 
-        wrong.forEach(floodfill -> floodfill.stepClock(floodfill.getIndex() % 2 == 0 ? -300_000 : -600_000));
+        wrong.forEach(floodfill -> floodfill.stepClock(floodfill.getIndex() % 2 == 0 ? 300_000 : 600_000));
         network.advanceTime(3000);
 
         assertThat(early).allMatch(this::hasRightTime);
