@@ -95,6 +95,9 @@ final class PendingRequests {
 
     void completeEntry(Entry entry) {
         entriesByMessageId.remove(entry.frames.get(0).messageId());
+        if (entry.equals(lostEntry)) {
+            lostEntry = null;
+        }
         recordFragment(entry, 0);
     }
 

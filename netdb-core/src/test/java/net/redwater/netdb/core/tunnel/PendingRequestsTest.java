@@ -38,6 +38,19 @@ class PendingRequestsTest {
     }
 
     @Test
+    void lostEntryAcceptsOneLateAnswer() {
+        PendingRequests.Entry lost = addProbe();
+        requests.completeEntry(addProbe());
+        scheduler.advanceTime(TIMEOUT_MILLIS);
+        assertThat(requests.getCount()).isZero();
+        assertThat(requests.findEntry(lost.frames.get(0))).isSameAs(lost);
+
+        requests.completeEntry(lost);
+
+        assertThat(requests.findEntry(lost.frames.get(0))).isNull();
+    }
+
+    @Test
     void reorderedAnswersAreNoLoss() {
         for (int index = 0; index < 1_000; index++) {
             PendingRequests.Entry earlier = addProbe();
