@@ -12,7 +12,7 @@ final class CongestionWindow {
     /** Congestion lasts this long after a decrease. Slow start resumes then, or proportionally sooner after one below {@link #REFUSAL_DECREASE_FRACTION}. */
     static final long CONGESTION_MILLIS = 4000;
 
-    /** The growth per round trip during congestion. */
+    /** The growth per round trip during congestion. A large window gets it per {@link #INITIAL_SIZE} permits, or it would regain nothing within a call. */
     private static final double ADDITIVE_INCREASE = 0.5;
 
     private double size = INITIAL_SIZE;
@@ -54,7 +54,7 @@ final class CongestionWindow {
     /** Records a success. A window that is not used does not grow. */
     void increaseSize(long nowMillis) {
         if (size < getUsableSize() || size < INITIAL_SIZE) {
-            size += nowMillis >= slowStartMillis ? 1 : ADDITIVE_INCREASE / size;
+            size += nowMillis >= slowStartMillis ? 1 : ADDITIVE_INCREASE / Math.min(size, INITIAL_SIZE);
         }
     }
 

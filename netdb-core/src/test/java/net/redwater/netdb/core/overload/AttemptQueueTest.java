@@ -101,7 +101,7 @@ class AttemptQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 248, 496", "10, 239, 478", "40, 209, 209", "256, 179, 179"})
+    @CsvSource({"1, 248, 496", "10, 239, 478", "40, 209, 222", "256, 179, 190"})
     void largeWindowShrinksAndPausesSlowStartInProportionToItsRefusals(
             int refusalCount, int expectedSize, int expectedLaterSize) {
         submitTickets(lane, 4000);
