@@ -111,3 +111,10 @@ which probably causes the refusals; pacing them over the round trip was not trie
 On two other virtual machines with 8 idle cores, 1 of 16 bursts of `a6b0eaa7` had 127 `BUSY` results. Of 40 bursts of `064530b4`, three had 56, 128 and 1,098, with either
 [factor for the compilation thresholds](compiler-options.md#thresholds-and-priority). All four began just after the router's start. In two, the first answer took 2.4 s
 instead of 1.0. Those were the last of their runs, so we suspect a first build through an earlier reader that had stopped.
+
+## Growth of a large window
+
+During congestion a window of over 8 permits now grows by a sixteenth per round trip. In two simultaneous runs of `tools/lookup-burst/run 4000 3`, each on 8 cores of a busy machine,
+23 of 24 bursts were all `FOUND`, and their slowest calls took 4.7 to 8.2 s. The other had 1,164 `BUSY` results. One run of 8 bursts before the change took 4.6 to 8.6 s, so the gain is not established.
+
+Four first answers took 2.3 to 2.6 s, that burst's among them, and none came before a run's sixth burst. Each burst's router leaves a stopped relay behind, so by then nearly half of the relays may be dead.
