@@ -448,6 +448,8 @@ A model that had written none of them read every changed test and checker rule. 
 | An inherited future date | Accepted. The newest save must itself be beyond the skew, so the reader must refuse it. |
 | An ambiguous expiry after a lost save | **Too wide, and narrowed.** Any ambiguous save sufficed, although a live one between it and the lost one survived. Every newer save must now be lost: `lostSaveExcusesNoFailureIfALiveOneSurvives`. |
 | `floodsDoNotBorrowBetweenBurstsOfRefusedLookups` | **Deleted without a replacement.** `floodsDoNotDisplaceShortBurstsOfLookups` now runs its workload and requires 97% of the lookups' goodput. With bursts of 600 ms per second instead of 300, lookups get 54% of the uplink, against 62% with yielding and 64% without floods. No test bounds that. |
+| A step is shared by a third of those that reply at a restart | Accepted: it is the documented exception, and lasts no longer than the step's size. It counts only replying floodfills, so it is wider than that text while many are down. |
+| `erasedFoundersAdoptTheRosterOfTheFoundersThatKeptIt` | **The first version required an unsafe result:** one voter chose the roster of 6 erased founders, and a liar could too. The reviewing model wrote its replacement, with 3 kept disks, and the test of one liar. The first fails on `a6b0eaa7`, and the second on `d3a1c009`. |
 | `refusalOfARelayPreventsFastHedges` | Accepted as a change of the specification: the former case now has 4 hedges, at exact times. |
 | A return between two probes | Accepted. The return is still undetected, and the removal and the expiry are still required. |
 | `falseDepartureReportsRemoveNoOne` | As strict: the liar states a clock for which its removal times still count. |
