@@ -19,6 +19,7 @@ each decision; [docs](../docs) has the current ones.
 - [Obsolete versions at replicas and proxies](obsolete-versions.md)
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
 - [The last relay asks the fastest quorum](fastest-quorum.md)
+- [What forms the tail of lookups](lookup-tail.md)
 - [One ephemeral key per tunnel, and smaller requests](query-sessions.md)
 - [A last relay must not use a query twice, or late](query-replay.md)
 - [A source address proves nothing about a role](sender-authentication.md)
