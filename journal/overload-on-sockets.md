@@ -297,4 +297,4 @@ at once, and each scans the store on both sides. Before each fetch a session als
 `2cc62706` sends a session's first page through the same pacer, and filters only the versions of the next fetch. The two were not measured separately. It has no
 violation after the healing, and none in seeds 1 to 288. It has no test of its own yet, and is not part of `141bfb0f`.
 
-Main has that change as `73cfcd06`, on top of the corrected window, and reverts it in the next commit. That combination was not measured.
+Main has that change as `73cfcd06`, on top of the corrected window, and reverts it in the next commit. It was [measured and restored later](repair-pacing.md#sessions-and-the-compiler-on-real-sockets).

@@ -63,8 +63,24 @@ Seed 6 also had no failure with the corrected estimate and one rank for cells. A
 
 C costs lookups: about 2,500 more fail than with A and B alone. In seed 2008062 the first tunnel took 2.6 s and two responses in a row were lost; nothing here addresses that.
 
+B was wrong where attempts are lost. In seed 5513342, the one failed publish of 3,000 unseen seeds, a service published every 2 s. Each version sent one attempt and then yielded to the next.
+Responses now count only while the identity is congested. With that, 3,000 further seeds from 5,600,000 have no violation by a publish, and one by a lookup. The rate before these changes was
+too low for that count to show a gain: 3,500 seeds had none either.
+
 ## Overload was reported as Sybils
 
 A publish that only the seniors had confirmed ended `BUSY` if one of its attempts had been refused, and otherwise `HELD_BY_SENIORS`, which its publisher does not retry.
 Overload can also just delay the attempts, through the pacer or refused builds. The store now asks `TimeoutCause`, like every other timeout. That alone, with no change of timing, corrects seed 1108406.
 We infer that the violations on real sockets had this cause; we could not reproduce them on a quarter of the scenario.
+
+## A quarter of the scenario on real sockets
+
+`bdf637e7` and builds near `2dbac3aa` ran side by side, on 4 cores each, with the same compiler options. Here the processors are the limit, and the changes show no gain.
+
+| | Goodput in the surge, per second | Failed publishes | Violations; failed lookups after the surge |
+|---|---|---|---|
+| Before | 2,523; 2,058; 2,340; 2,258 | 7,221; 10,207; 10,342; 10,015 | 0 |
+| After | 2,008; 2,344; 2,093; 2,132 | 11,531; 9,603; 12,987; 11,101 | 0 |
+
+In each pair the run on the upper four cores was the slower one, and that was the new code in three of them. On modelled processors, an eighth of the scenario has 1,376 and 1,397 a second before, and 1,367 and 1,389 after.
+Retried publishes keep the processors full for up to 20 s after the surge, and some still end `BUSY` then. The checker excuses those, probably because the scenario's publish factor of 5 counts as five times the demand.
