@@ -143,8 +143,8 @@ final class ProxiedLookup {
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
         // With a redundant proxy, a silent, stalling or distant one causes no delay.
-        boolean redundant = selector.allowsRedundantProxy(
-                        referral.proxyCount(), route.proxies().size() >= answerCount)
+        boolean redundant = route.proxies().size() < answerCount
+                && selector.allowsRedundantProxy(referral.proxyCount())
                 && context.lane().hasSlack();
         ProxySelector.Selection selection = selector.selectProxies(
                 attempt,

@@ -28,9 +28,6 @@ final class ProxySelector {
     /** In a larger crowd a redundant proxy would take bandwidth that others need. */
     private static final int MAX_REDUNDANT_PROXY_COUNT = 160;
 
-    /** In a crowd this small a second answer costs the network little, so even a client that knows a proxy asks another. */
-    private static final int MAX_ALWAYS_REDUNDANT_PROXY_COUNT = 4;
-
     /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
     private static final double COUNT_TOLERANCE = 1.5;
 
@@ -59,9 +56,8 @@ final class ProxySelector {
     }
 
     /** Returns whether the proxies of a crowd of {@code proxyCount} have capacity for queries whose answers go unused. */
-    boolean allowsRedundantProxy(int proxyCount, boolean hasKnownProxies) {
-        return widening == 1
-                && proxyCount <= (hasKnownProxies ? MAX_ALWAYS_REDUNDANT_PROXY_COUNT : MAX_REDUNDANT_PROXY_COUNT);
+    boolean allowsRedundantProxy(int proxyCount) {
+        return widening == 1 && proxyCount <= MAX_REDUNDANT_PROXY_COUNT;
     }
 
     /** Returns the usable {@code knownProxies}, and draws more up to {@code primaryCount} while any are left to ask. */

@@ -85,15 +85,15 @@ final class ReferralPolicy {
     }
 
     /**
-     * Just above the limit only the excess is proxied, since that takes a further round trip. The direct rate of a hotter key
-     * falls, which makes room for its attestations.
+     * At n times the limit, an n-th of the limit stays direct. So a key just above the limit is hardly slowed, and the
+     * direct lookups of a hotter one make room for its attestations.
      */
     private Referral createReferral(RoutingKey routingKey, double lookupsPerSecond, @Nullable SignedRecord record) {
         double loadFactor = lookupsPerSecond / capacity.getDirectRate() / (isCongested() ? CONGESTED_RATE_FRACTION : 1);
         if (loadFactor <= 1) {
             return Referral.NONE;
         }
-        double proxiedFraction = 1 - StrictMath.exp(1 - loadFactor);
+        double proxiedFraction = 1 - 1 / (loadFactor * loadFactor);
         // Direct lookups that congestion fails come to the proxies as retries, on top of a crowd that may be growing.
         double retriesPerSecond = isCongested() ? directRateMonitor.getRate(routingKey, clock.getMonotonicMillis()) : 0;
         double proxyCount = (lookupsPerSecond + ANSWERS_PER_RETRY * retriesPerSecond)

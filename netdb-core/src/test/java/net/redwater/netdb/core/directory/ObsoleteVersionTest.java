@@ -89,7 +89,6 @@ class ObsoleteVersionTest extends ProxyTestBase {
 
     @Test
     void clientThatHasReadAnObsoleteVersionFromProxiesGetsTheMasterKeysRecordInOneAnswer() {
-        referral = new Referral(5, 100);
         makeObsolete(replicas);
         keepKeyHot();
         assertThat(lookup(client)).isEqualTo(new OperationResult.NotFound(true));

@@ -275,17 +275,7 @@ class ProxiedLookupTest extends ProxyTestBase {
     }
 
     @Test
-    void clientOfASmallCrowdAlwaysAsksASecondProxy() {
-        keepKeyHot();
-
-        lookup(client);
-
-        assertThat(sumCounters("proxy_answers")).isEqualTo(2 + 2);
-    }
-
-    @Test
     void attestedReferralsKeepAClientAtOneProxy() {
-        referral = new Referral(5, 100);
         keepKeyHot();
         long directCount = countDirectQueries(() -> {
             for (int index = 0; index < 4; index++) {
@@ -311,7 +301,7 @@ class ProxiedLookupTest extends ProxyTestBase {
         }
 
         assertFound(lookup(client), 1);
-        assertThat(knownStamps).hasSize(2).doesNotContain(VersionStamp.NONE);
+        assertThat(knownStamps).hasSize(1).doesNotContain(VersionStamp.NONE);
 
         knownStamps.clear();
         fixture.clientRouter.firstTunnelName = 3;
