@@ -85,9 +85,9 @@ Failed lookups up to the end of that step, summed over 7 seeds, and in an eighth
 | (a) to (c), on the same two commits | 52; 46 | 154; 177 |
 | Those, and 2 requests per tunnel instead of 8 | 15 | 200 |
 
-We kept (a), (b) for a growing queue only, and the cause of (c): the first window after a decrease is only a baseline. That form failed 197 and 286, and with **2 requests per tunnel** 65 and 101.
-The latter costs `peak.toml` 2 ms of p99 and 21 bytes per lookup in one run. These sums are noisy, and the step still has violations.
+We kept (a), (b) for a growing queue only, and the cause of (c): the first window after a decrease is only a baseline. That form failed 197 and 286, and with 2 requests per tunnel (`6df5e1cd`) 65 and 101.
+We reverted the latter: it raises the key agreements per lookup of `peak.toml` from 6.5 to 8.1, which we had not looked at. These sums are noisy, and the step still has violations.
 
 ## Result
 
-12,000 unseen `UPLINK_SURGE` seeds from 8,150,000 on, before the last change and together with that day's changes to publishes: 1 fails, against 18 on `a6b0eaa7`.
+12,000 unseen `UPLINK_SURGE` seeds from 8,150,000 on, together with the changes to publishes: 1 fails, against 18 on `a6b0eaa7`.

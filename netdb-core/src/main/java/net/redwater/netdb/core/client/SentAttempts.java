@@ -22,8 +22,8 @@ final class SentAttempts {
     /** Allows for jitter when a last relay responds at its timeout. */
     private static final long OVERDUE_MARGIN_MILLIS = 100;
 
-    /** Beyond this many requests in flight on one tunnel, the next takes another, so that even the smallest window spreads over several. */
-    private static final int REQUESTS_PER_TUNNEL = 2;
+    /** Beyond this many requests in flight on one tunnel, the next takes another, so that a burst has the bandwidth of all. */
+    private static final int REQUESTS_PER_TUNNEL = 8;
 
     private static final class SentAttempt {
         final Attempt attempt;
