@@ -7,7 +7,7 @@ goodput should stay at 90% of the peak, the median success should take under 1.5
 the overload. `hot-key.toml` should have no violation.
 
 In most surges on a few cores the window answers more lookups, and fails almost no publish. **It is worse in `store-surge.toml`, and it does not recover from the surge of
-`hot-key.toml`.** The commits are named with each figure; [later ones](#later-commits) are at the end.
+`hot-key.toml`.** The commits are named with each figure; [later ones](#later-commits) and [the latest series](#shipped-settings-on-shared-hosts) are at the end.
 
 ## Method
 
@@ -298,3 +298,68 @@ at once, and each scans the store on both sides. Before each fetch a session als
 violation after the healing, and none in seeds 1 to 288. It has no test of its own yet, and is not part of `141bfb0f`.
 
 Main has that change as `73cfcd06`, on top of the corrected window, and reverts it in the next commit. It was [measured and restored later](repair-pacing.md#sessions-and-the-compiler-on-real-sockets).
+
+## Shipped settings on shared hosts
+
+Commit `f67bb8de` ran each scenario three times, and no run was repeated or discarded. The [method](#method) differs as follows:
+
+- The launcher had no additional JVM options, so `scenario run` took a fifth of the 32 GiB as its heap. Java was OpenJDK 17.0.15.
+- Nine virtual machines with 8 AMD EPYC cores each ran at most two scenarios at a time, pinned to at most 4 cores in all. A scenario's three runs had three different machines.
+- The guests show no hyperthread siblings, and a loop on one core beside each other core found none. That loop's speed ranged over a factor of 1.8 on one machine,
+  so we infer that the cores share physical ones with other guests. "Steal" is the whole machine's steal time during the run.
+- No older commit ran alternately, so a difference from the series above may be due to the machines.
+
+In all 27 runs no service lapsed, and no lookup failed that began at 140 s or later; the surge or partition ends at 130 s. No call of the measured part took over 10 s:
+the reports count a failure as at least 10 s, and no exact maximum is higher. The median is the worst of all steps. Every failed call in this table's measured parts ended `BUSY`.
+
+| Scenario | Successes/s at 4, 6, 10 and 20 times the load | Lowest | Median, s | Failed lookups | Failed publishes: measured; before | Datagrams per success at the top | Violations | Steal, s |
+|---|---|---|---|---|---|---|---|---|
+| `surge` | 1,170 / 1,788 / 2,736 / 3,792 | 100% | 1.47 | 77,202 | 345; 0 | 13 | 0 | 20 |
+| `surge` | 1,190 / 1,783 / 2,426 / 3,445 | 100% | 1.35 | 98,137 | 377; 74 | 12 | 0 | 16 |
+| `surge` | 1,190 / 1,755 / 2,916 / 3,691 | 100% | 1.41 | 78,167 | 409; 0 | 13 | 0 | 2 |
+| Uniform keys | 1,187 / 1,744 / 2,660 / 3,035 | 100% | 1.13 | 112,794 | 225; 7 | 16 | 0 | 6 |
+| Uniform keys | 1,188 / 1,726 / 2,283 / 2,773 | 100% | 1.13 | 132,388 | 373; 29 | 16 | 0 | 4 |
+| Uniform keys | 1,189 / 1,660 / 2,619 / 2,440 | 93% | 1.16 | 137,916 | 670; 76 | 16 | 0 | 18 |
+| `surge-publishes` | 1,190 / 1,526 / 2,518 / 2,833 | 100% | 1.49 | 124,762 | 2,314; 45 | 12 | 0 | 7 |
+| `surge-publishes` | 1,190 / 1,764 / 2,433 / 2,741 | 100% | 1.45 | 128,798 | 2,973; 8 | 12 | 0 | 18 |
+| `surge-publishes` | 1,188 / 1,721 / 2,522 / 2,789 | 100% | 1.45 | 125,223 | 2,760; 24 | 12 | 0 | 6 |
+| `surge-small` | 1,188 / 1,764 / 2,929 / 5,409 | 100% | 1.39 | 13,423 | 199; 0 | 11 | 0 | 33 |
+| `surge-small` | 1,189 / 1,766 / 2,886 / 5,386 | 100% | 1.16 | 15,363 | 42; 0 | 12 | 0 | 36 |
+| `surge-small` | 1,191 / 1,766 / 2,908 / 4,967 | 100% | 1.41 | 30,310 | 75; 0 | 10 | 0 | 20 |
+| `surge-skewed` | 1,980 / 2,964 / 4,596 / 6,282 | 100% | 1.61 | 133,954 | 1,346; 0 | 13 | 0 | 2 |
+| `surge-skewed` | 1,759 / 3,079 / 3,963 / 5,402 | 100% | 1.86 | 183,473 | 2,452; 24 | 12 | 0 | 12 |
+| `surge-skewed` | 1,968 / 2,906 / 4,071 / 5,786 | 100% | 1.61 | 165,740 | 1,723; 1 | 12 | 0 | 12 |
+| `surge-steal` | 1,222 / 1,680 / 1,613 / 2,297 | 96% | 1.71 | 164,989 | 275; 29 | 10 | 0 | 7 |
+| `surge-steal` | 1,188 / 1,445 / 1,791 / 2,472 | 100% | 1.59 | 157,096 | 188; 33 | 11 | 0 | 18 |
+| `surge-steal` | 1,197 / 1,626 / 1,959 / 2,570 | 100% | 1.57 | 147,995 | 345; 22 | 11 | 1 | 6 |
+| `slow-uplink` | 930 / 1,055 / 1,234 / 1,487 | 100% | 2.70 | 224,203 | 1,888; 40 | 14 | 0 | 42 |
+| `slow-uplink` | 954 / 1,055 / 1,163 / 1,359 | 100% | 2.92 | 231,114 | 2,422; 4 | 14 | 1 | 70 |
+| `slow-uplink` | 922 / 1,035 / 1,191 / 1,228 | 100% | 3.08 | 235,378 | 1,097; 24 | 17 | 0 | 31 |
+| Processes | 797 / 1,204 / 1,976 / 3,802 | 100% | 1.28 | 3,413 | 1; 6 | 12 | 0 | 20 |
+| Processes | 796 / 1,195 / 1,969 / 3,894 | 100% | 1.38 | 2,862 | 0; 45 | 13 | 0 | 16 |
+| Processes | 792 / 1,201 / 1,973 / 3,888 | 100% | 1.19 | 3,266 | 0; 5 | 12 | 0 | 2 |
+
+- **The violations** are `publish_availability` in `surge-steal.toml`, `BUSY` from 131.6 to 140.2 s, and `lookup_availability` in `slow-uplink.toml`, `BUSY` from 131.5 to 140.0 s.
+  Only `slow-uplink.toml` failed lookups that began after the surge: 3, 7 and 4, all before 132 s.
+- **The median** misses in every run of `surge-skewed.toml`, `surge-steal.toml` and `slow-uplink.toml`, the last from 6 times the load on. We took no profile.
+- **The second run of `surge-skewed.toml`** had its worst median at only 4 times the load, where 1,567 lookups failed, and none failed at 6 times. Its CPU usage rose from 2.8 to 3.9 cores
+  within that step, with timers up to 437 ms late. The checker excused the failures as overload. We did not find the cause. Its median at 20 times was 1.63 s.
+- **Publishes fail before the measured part** in 19 runs, without a violation. In the two logs that we read, they ended `BUSY` 15 to 25 s after the start, while the cold JVM saturated its cores.
+
+`store-surge.toml` has violations in every run. All sampled ones are lookups that ended `BUSY`. Both cores are saturated for 10 s or more after the healing.
+
+| Successes/s from 130 to 160 s | Median then, s | Failed lookups then | Failed publishes: measured; before | `promise_1`; `lookup_availability` | Start of the sampled violations, s | Steal, s |
+|---|---|---|---|---|---|---|
+| 199 | 1.72 | 40 | 685; 2 | 16; 2 | 130.7 to 136.8 | 68 |
+| 195 | 1.79 | 247 | 649; 0 | 95; 17 | 129.8 to 135.6 | 107 |
+| 210 | 0.76 | 1 | 506; 0 | 1; 0 | 136.1 | 51 |
+
+One simulated run each of the same commit had no violation, no lapse, no call over 10 s, and no failed lookup that began after the surge. On `14d9569` no publish failed in them,
+and the goodput at the top was 3,166, 2,292, 3,748 and 2,513.
+
+| Scenario | Goodput at 1,800/s | At 3,000/s | At 6,000/s | p50; p99 of successes at 6,000/s | Datagrams per success at 300/s; at 6,000/s | Failed publishes |
+|---|---|---|---|---|---|---|
+| `surge.toml` | 1,783 | 2,418 | 3,180 | 897; 8,978 ms | 25.4; 10.6 | 106 of 2,222 |
+| `surge-publishes.toml` | 1,766 | 2,146 | 2,659 | 1,028; 9,044 ms | 26.2; 10.6 | 1,640 of 10,747 |
+| `surge-small.toml` | 1,765 | 2,556 | 3,495 | 1,303; 9,044 ms | 23.1; 9.5 | 179 of 2,120 |
+| `surge-steal.toml` | 1,505 | 1,870 | 2,538 | 1,262; 8,978 ms | 25.4; 9.6 | 48 of 2,164 |
