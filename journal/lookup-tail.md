@@ -39,7 +39,7 @@ link's round trip. A p99 of 1.05 times the floor therefore needs redundant cells
 
 ## `peak.toml`, each change alone
 
-Seed 2. Bold rows are kept.
+Seed 2. The bold row is kept. Those marked † were committed and [reverted](#seed-11).
 
 | Variant | p99, ms | Datagrams | Bytes |
 |---|---|---|---|
@@ -51,8 +51,8 @@ Seed 2. Bold rows are kept.
 | Two per rule if two targets are unmeasured | 756 | 25.7 | 6,476 |
 | No probes: a silent peer competes again when its probe would be due | 798 | 25.3 | 6,428 |
 | Unmeasured peers rank 50 ms later | 764 | 25.3 | 6,427 |
-| **A client of a small crowd always asks two proxies** | 761 | 25.4 | 6,457 |
-| **A smaller share of a barely hot key is proxied** (measured with a similar formula) | 761 | 25.4 | 6,436 |
+| A client of a small crowd always asks two proxies † | 761 | 25.4 | 6,457 |
+| A smaller share of a barely hot key is proxied † (measured with a similar formula) | 761 | 25.4 | 6,436 |
 | Batch windows from 20 ms instead of 50 | 764 | 25.4 | 6,450 |
 | Keys are hot from 400 lookups a second, so none is proxied | 750 | 25.4 | 6,366 |
 | A link's estimate of the response time ignores outliers | 764 | 25.5 | 6,444 |
@@ -60,7 +60,7 @@ Seed 2. Bold rows are kept.
 | Backward cells are acknowledged on links over 140 ms; on all | 759; 759 | 26.4; 28.4 | 6,485; 6,585 |
 | Cells are sent twice on links over 175 ms | 750 | 26.3 | 7,056 |
 
-On top of the kept changes, duplicates on links over 185 ms gave 725 and 721 ms instead of 737 and 741, on seeds 1 and 3 (commit "Try sending every cell twice on a slow
+On top of the bold and † rows, duplicates on links over 185 ms gave 725 and 721 ms instead of 737 and 741, on seeds 1 and 3 (commit "Try sending every cell twice on a slow
 link"). We left them out. They cost 6% of all bytes and half a datagram, the threshold is fitted to the scenario, and the gain rests on the simulator's independent losses.
 
 ## 60,000 routers
@@ -71,9 +71,9 @@ Most last relays have never asked a key's replicas, and most clients know a hot 
 |---|---|---|---|
 | Before | 959 | 27.5 | 6,836 |
 | The median clock, listed proxy counts in powers of 2 instead of 4, the smaller proxied share, outliers ignored | 888 | 27.4 | 6,804 |
-| **As committed:** also two proxies, early replacement and one padded query; outliers count | 885 | 26.8 | 6,935 |
+| As in `f945a866`: also two proxies, early replacement and one padded query; outliers count | 885 | 26.8 | 6,935 |
 | About that, with a timeout of 210 ms instead of 250 for unmeasured peers | 869 | 26.8 | 6,994 |
-| As committed, but outliers ignored and receipts after 400 ms instead of 300 | 879 | 26.5 | 6,860 |
+| As in `f945a866`, but outliers ignored and receipts after 400 ms instead of 300 | 879 | 26.5 | 6,860 |
 
 Finer counts shortened the top key's median batch window from 178 to 89 ms. A query that is padded to a third of a datagram may get the record without a token (R13),
 which halves pulls and attachments. The last row was not tested under faults, where later receipts delay the withdrawal of a tunnel.
@@ -117,3 +117,29 @@ No lookup of `hot-key-processor.toml` failed in any row. All rules stay, so the 
 |---|---|---|---|---|---|
 | `a3fc785` | 729, 756, 754, 729, 741 | 742 | 482 | 32.6 | 7,252 |
 | `f945a866` | 741, 752, 741, 750, 748 | 746 | 465 | 25.7 | 6,537 |
+| **`7ee167a4`**, without the † rows | 751, 758, 744, 779, 754 | 757 | 466 | 25.7 | 6,532 |
+
+The target of a p99 that is no worse is **missed**, by 15 ms on average.
+
+## Seed 11
+
+This seed was meant to confirm the result, and failed twice. Counts include the ramp, and most runs were stopped early.
+
+| 60,000 routers at 230 µs a datagram | Failed lookups |
+|---|---|
+| `a6b0eaa7`, before these changes | 0 |
+| `f945a866` | 1,524 within 15 s of full load |
+| That, with listed proxy counts in powers of 4 | 127 |
+| That commit, with keys hot from 200 a second instead of 250 | 0 |
+| **That commit without the † rows** | 0 |
+
+Both † changes add load for keys just above the threshold, so we reverted them. The lower threshold was not measured further.
+
+| 20,000 routers at 290 µs | Failed lookups |
+|---|---|
+| `a6b0eaa7`, `87af8316`, `fb54c71a`, `511eb923` | 0 |
+| `b628d9e2` | 72, and then no more |
+| `95d706b1` and every later commit that we ran, with or without the changes to the fan-out | Thousands, lasting; 5,718 on `7ee167a4` |
+
+That failure is **open**. The first failed calls belong to a few hosts, and to the key of rank 8. `b628d9e2` changes only a floodfill's start, so this seed may be at a tipping
+point that timing decides. But the failures last only from `95d706b1` on, and neither it nor `89836a4c` before it was reverted alone.
