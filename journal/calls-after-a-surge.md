@@ -67,6 +67,8 @@ so no tuning of the rest reaches one failure in 10,000 seeds. A lookup may now s
 - Its router has no pressure, and the identity's budget has a token, with a burst of 8.
 
 On 250 hosts at 310 µs a datagram, 15 lookups failed without it and 17 with it, at 27.0 and 27.1 datagrams per lookup.
+A sudden crowd on 1,000 hosts failed 17,548 lookups without it, 21,455 with a version that needed no congestion, and 15,879 with this one, in one run each.
+That scenario got worse overall: 11,465 on `a6b0eaa7`, 13,943 on `064530b4`, and 20,273 on `22e01853`. The last failure began 6 to 8 s after the crowd in all of them.
 Beginning after a third of the time was no better (7 against 4 of 1,500 seeds).
 
 ## Slow uplinks

@@ -363,3 +363,15 @@ and the goodput at the top was 3,166, 2,292, 3,748 and 2,513.
 | `surge-publishes.toml` | 1,766 | 2,146 | 2,659 | 1,028; 9,044 ms | 26.2; 10.6 | 1,640 of 10,747 |
 | `surge-small.toml` | 1,765 | 2,556 | 3,495 | 1,303; 9,044 ms | 23.1; 9.5 | 179 of 2,120 |
 | `surge-steal.toml` | 1,505 | 1,870 | 2,538 | 1,262; 8,978 ms | 25.4; 9.6 | 48 of 2,164 |
+
+## hot-key.toml on `f67bb8de`
+
+Three runs in a row on 32 cores, none with a violation or a lapse. Compilations and single simulations ran beside the first.
+
+| Goodput in the surge | Its median, s | Failed lookups in it | After it | The last began at | Failed publishes | Target's p99, ms |
+|---|---|---|---|---|---|---|
+| 7,110 | 2.61 | 68,408 | 2,350 | 147 s | 64,556 | 1,736 |
+| 9,844 | 1.46 | 13,493 | 5 | 113 s | 9,321 | 1,566 |
+| 10,405 | 1.38 | 5,696 | 0 | 110 s | 4,232 | 1,537 |
+
+The surge ends at 110 s. The checker excuses the first run's failures up to 37 s later, so that excuse is too wide for this scenario. Retried publishes probably sustained the overload.

@@ -99,3 +99,26 @@ Ignoring a round in which no relay answers would let a flood of false records di
 The last three commits differ in two rules, so these counts do not show that the corrections above have lowered the rate. In 292236 a version inherited a date that a second
 step made future-dated; the others are not traced. On `56f709fd`, 4,400 seeds from 900,000 on, with shared clock steps, rollbacks, retired keys or combined faults, had no wrong answer.
 Six failed: 900138 and 907978, which are [fixed](readiness-by-version.md), and 909546, 914096, 919628 and 919691.
+
+## After the corrections to clocks, membership, stores and attempts
+
+| First seed | Seeds | Commit | Seeds that fail |
+|---|---|---|---|
+| 2,000,000 | 19,200 | `a6b0eaa7`, before them | 8 |
+| 1,200,000 | 10,000 | `4941aa70` | 2 |
+| 1,300,000 | 20,000 | `e6a0605a` | 4 |
+| 1,400,000 | 16,000 | `e6a0605a` | 1, of the 15,900 that we read |
+| 1,500,000 | 10,200 | `f67bb8de` | 0 |
+| 1,600,000 | 10,000 | `22e01853` | 0 |
+
+None reported a wrong answer. Five of the seven later failures have causes that remain, so we expect about 1 failing seed in 10,000, and the last two runs were partly luck.
+
+| Seed | Cause | State |
+|---|---|---|
+| 1201580 | The floodfills disputed both the reader's former time and its corrected system clock, and it kept the one further from theirs. | Corrected in `62448ce8`. |
+| 1304554; probably 4521002, 4546474 and 4567146 | A backoff left 173 ms for the last attempt, although a new version had been saved. | Corrected in `01747c6c`. |
+| 1208402 | New versions overtook two responses. The retries asked for several copies, at 2% loss, while two tunnels broke. | Open. Asking for one copy after a newer record has arrived is not tried. |
+| 1305456 | A clock step restarted the call after 3 s, and a partition then broke all tunnels. | Open: [the first tunnel](floodfill-survey.md#the-first-tunnel-after-a-partition). |
+| 1313118 | In a surge, all tunnels of one identity refused. After three refusals the call waited behind newer ones. | Open. |
+| 1318113 | 2 of 8 floodfills had been down for 62 s, and one had joined. Replicas withheld acknowledgments in turns for 6 s, as not ready. | Open; the gaps are not traced. |
+| 1408281 | Most replicas of a key restarted in pairs while one was paused, and stayed not ready. | Open. It resembles a documented exception that the checker does not excuse. |
