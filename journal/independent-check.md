@@ -279,6 +279,54 @@ What this run does not show:
 - `overload` had only 6 `BUSY` lookups of services, so it says little about refusals.
 - `bdf637e7` changed `AttestationCollector` after this build, and no schedule here ran on it.
 
+## All 18 schedules on `22e01853`
+
+**All 18 passed.** A model that wrote none of the code ran each once, with seed 1 and the tool unchanged since `75f95b93`. Each had a virtual machine to itself
+(8 AMD EPYC cores, 32 GiB, JDK 17); 9 machines took 10 minutes. A trial of that setup, on a build of about `8f5e66bc`, ran `clocks-cut-off`, `removed-replicas` and `overload`, which passed too.
+
+| Schedule | Saves | Publishes `BUSY` or `UNAVAILABLE`, all excused | Service lookups | Checked for promise 1 | Lookups `BUSY` or `UNAVAILABLE`, all outside its precondition | Violations |
+|---|---|---|---|---|---|---|
+| `clocks-paused` | 873 | 114 | 8,183 | 6,769 | 23 | 0 |
+| `clocks-cut-off` | 850 | 114 | 8,078 | 6,411 | 22 | 0 |
+| `clocks-disputed` | 861 | 103 | 8,305 | 6,944 | 20 | 0 |
+| `clocks-with-reader` | 875 | 103 | 12,698 | 9,609 | 53 | 0 |
+| `rollbacks` | 974 | 107 | 19,179 | 13,576 | 83 | 0 |
+| `retired-key` | 588 | 337 | 10,453 | 6,881 | 248 | 0 |
+| `stolen-keys` | 2,119 | 0 | 37,719 | 29,542 | 0 | 0 |
+| `private-services` | 1,662 | 0 | 10,416 | 9,594 | 0 | 0 |
+| `removed-replicas` | 2,024 | 128 | 63,006 | 58,406 | 682 | 0 |
+| `lost-disks` | 1,113 | 87 | 36,785 | 27,180 | 137 | 0 |
+| `hidden-saves` | 1,146 | 65 | 35,952 | 31,202 | 112 | 0 |
+| `clock-steps` | 1,704 | 0 | 46,763 | 37,033 | 1,327 | 0 |
+| `kills` | 1,423 | 8 | 33,605 | 30,240 | 16 | 0 |
+| `restores` | 1,159 | 12 | 32,755 | 26,687 | 16 | 0 |
+| `partitions` | 1,411 | 52 | 32,559 | 25,399 | 104 | 0 |
+| `removal` | 1,764 | 0 | 62,331 | 54,807 | 0 | 0 |
+| `overload` | 1,211 | 3 | 104,330 | 76,281 | 2 | 0 |
+| `forgeries` | 1,511 | 0 | 37,705 | 35,593 | 0 | 0 |
+| Total | 23,268 | 1,233 | 600,822 | 492,154 | 2,845 | 0 |
+
+None of the 657,694 calls missed the 10 s; the slowest took 9.51 s, in `clocks-with-reader`. 5,227 got no reply from the API, all during a fault of their own router.
+The slowest lookup inside promise 1's precondition took 6.97 s.
+
+In `removal`, with only 2 floodfills cut off, 4 publishes that began about 3.5 s into the partition took 5.5 to 9.29 s, and were saved unconfirmed. Later ones took about 2.1 s at most.
+Both floodfills were witnesses of all 4 keys, so no confirmed save was possible, and an unconfirmed one waits for another tunnel's response. We infer that those tunnels
+passed the cut-off routers; the run was not traced.
+
+### Promises that the tool does not check
+
+The same model compared the requirements and [the guarantees](../docs/guarantees.md) with the tool's checks.
+
+| Promise | Checked | Not checked |
+|---|---|---|
+| 1, and availability | Under kills, pauses, partitions, datagram loss and edited databases | Floodfills that selectively drop or stall requests, Sybils, hostile relays, new routers, NAT, link latency, suspends |
+| 2 | Content, expiry and order of service records; order of router records | Content and expiry of router records. A separate query of this run's histories found none of 31,700 expired. |
+| 3 | Service records, also across rotation | Router records; the load of a rotation at scale |
+| 4 | Service records, by snapshots every 0.5 s | Router records, fsync, and single acknowledgments, which the tool does not see |
+| Confirmed answers, no wrong answer | Every lookup of a live service | Stale router records, because their saves are not visible |
+| Overload | Deadlines and answers while replicas are throttled | The goodput floor. Throttled replicas count as faulty, and only 2 service lookups and 3 publishes of `overload` were `BUSY`. |
+| Anonymity | Nothing | All of it |
+
 ## Wrong guesses in the tool
 
 | Symptom | Cause |
