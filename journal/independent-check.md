@@ -282,7 +282,7 @@ What this run does not show:
 ## All 18 schedules on `22e01853`
 
 **All 18 passed.** A model that wrote none of the code ran each once, with seed 1 and the tool unchanged since `75f95b93`. Each had a virtual machine to itself
-(8 AMD EPYC cores, 32 GiB, JDK 17); 9 machines took 10 minutes. A trial of that setup, on a build of about `8f5e66bc`, ran `clocks-cut-off`, `removed-replicas` and `overload`, which passed too.
+(8 AMD EPYC cores, 32 GiB, JDK 17); 9 machines took 10 minutes. A trial of that setup, on a branch two commits ahead of `5aa41efb`, ran `clocks-cut-off`, `removed-replicas` and `overload`, which passed too.
 
 | Schedule | Saves | Publishes `BUSY` or `UNAVAILABLE`, all excused | Service lookups | Checked for promise 1 | Lookups `BUSY` or `UNAVAILABLE`, all outside its precondition | Violations |
 |---|---|---|---|---|---|---|
