@@ -94,7 +94,7 @@ class MembershipFormatTest {
                 new Digest(first, second),
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
                 2,
-                new HotKeyList(Map.of((int) first & ~3, (int) second & 3)));
+                new HotKeyList(Map.of((int) first & ~7, (int) second & 7)));
         ProbeReply reply = new ProbeReply(flag, time, first ^ second, first, second);
         Gossip gossip =
                 new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)), millis);
