@@ -102,7 +102,7 @@ final class ReferralPolicy {
         int proxiedPercent = (int) Math.round(100 * proxiedFraction);
         Referral referral =
                 new Referral((int) Math.min(Referral.MAX_PROXY_COUNT, Math.ceil(proxyCount)), proxiedPercent);
-        if (membership.getTable().size() >= Referral.MIN_TABLE_SIZE) {
+        if (lookupsPerSecond > capacity.getDirectRate() && membership.getTable().size() >= Referral.MIN_TABLE_SIZE) {
             membership.reportHotKey(routingKey, referral.proxyCount());
         }
         return referral;

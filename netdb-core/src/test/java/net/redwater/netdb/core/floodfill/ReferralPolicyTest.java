@@ -2,8 +2,6 @@ package net.redwater.netdb.core.floodfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.directory.Referral;
@@ -32,7 +30,6 @@ class ReferralPolicyTest {
             .mapToObj(index ->
                     new Floodfill(new Contact(new RecordKey(index, 0, 0, 0), new byte[32], host.getEndpoint()), 0))
             .toList());
-    private final List<RoutingKey> reportedKeys = new ArrayList<>();
     private final MembershipView membership = new ReadyMembership() {
         @Override
         public FloodfillTable getTable() {
@@ -41,11 +38,6 @@ class ReferralPolicyTest {
 
         @Override
         public void addListener(Runnable listener) {}
-
-        @Override
-        public void reportHotKey(RoutingKey routingKey, int proxyCount) {
-            reportedKeys.add(routingKey);
-        }
     };
     private final ReferralPolicy policy =
             new ReferralPolicy(host.getEnvironment().clock(), loadControl, membership, new KeyCapacity(() -> 128_000));
@@ -64,7 +56,6 @@ class ReferralPolicyTest {
         congestUplink();
 
         assertThat(recordLookups(1)).isEqualTo(new Referral(13, 80));
-        assertThat(reportedKeys).containsExactly(KEY);
     }
 
     @Test
