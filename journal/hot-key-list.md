@@ -66,3 +66,19 @@ of seconds after the load had ended. Now a report spreads only once 5 indirect p
 
 The first version delayed every report by those 3 s, and `IsolationTest` failed: a cut-off floodfill must count half of the table silent within 25 s (R8). So a
 floodfill whose own probes fail still acts on any report.
+
+## A key just below the rate
+
+On `22e01853`, `thousand-hosts.toml` with seed 11 fails lookups at 290 µs a datagram until its load ends. Of the report's 59 examples, 50 began on five hosts, each with a
+replica of the eighth key. That key has about 238 lookups a second. Its congested replicas refer it, but list a key only above 250, so each client learns of it by itself.
+Reverting the [changes to attempts](calls-after-a-surge.md) did not help. Failed lookups, ramp included, in one run each:
+
+| A congested witness lists a key above | 290 µs, seed 11 | Seed 13 | Seeds 14 and 15 | A crash of a tenth | 60,000 routers, seed 11 |
+|---|---|---|---|---|---|
+| 250 a second, on `a6b0eaa7` | 0 | 372 | 0 | | |
+| **250** | 5,361 | 440 | 0 | | 0, on `7ee167a4` |
+| 125 | 6,695 | 9 | | 1 | 0 by second 115 of 141 |
+| 62, which is whenever it refers (`4b3db08f`) | 0 | 251 | | 0 | 8,580 by second 105 |
+
+The last row removes the failure and causes a worse one at the shipped cost, so we reverted it. We did not trace that one. Two other changes that sent more lookups to few proxies
+[failed on the same seed](lookup-tail.md), so the choice of proxies for a barely hot key is the next thing to examine.

@@ -110,8 +110,9 @@ Six failed: 900138 and 907978, which are [fixed](readiness-by-version.md), and 9
 | 1,400,000 | 16,000 | `e6a0605a` | 1, of the 15,900 that we read |
 | 1,500,000 | 10,200 | `f67bb8de` | 0 |
 | 1,600,000 | 10,000 | `22e01853` | 0 |
+| 1,700,000 | 9,700 | `4b3db08f` | 1 |
 
-None reported a wrong answer. Five of the seven later failures have causes that remain, so we expect about 1 failing seed in 10,000, and the last two runs were partly luck.
+None reported a wrong answer. Six of the eight later failures have causes that remain, so we expect about 1 failing seed in 10,000, and the two clean runs were partly luck.
 
 | Seed | Cause | State |
 |---|---|---|
@@ -122,3 +123,4 @@ None reported a wrong answer. Five of the seven later failures have causes that 
 | 1313118 | In a surge, all tunnels of one identity refused. After three refusals the call waited behind newer ones. | Open. |
 | 1318113 | 2 of 8 floodfills had been down for 62 s, and one had joined. Replicas withheld acknowledgments in turns for 6 s, as not ready. | Open; the gaps are not traced. |
 | 1408281 | Most replicas of a key restarted in pairs while one was paused, and stayed not ready. | Open. It resembles a documented exception that the checker does not excuse. |
+| 1709021 | After a suspend of 70 s into another epoch, a reader did not trust a record that was dated within that time. | Not traced. |
