@@ -80,5 +80,5 @@ Reverting the [changes to attempts](calls-after-a-surge.md) did not help. Failed
 | 125 | 6,695 | 9 | | 1 | 0 by second 115 of 141 |
 | 62, which is whenever it refers (`4b3db08f`) | 0 | 251 | | 0 | 8,580 by second 105 |
 
-The last row removes the failure and causes a worse one at the shipped cost, so we reverted it. We did not trace that one. Two other changes that sent more lookups to few proxies
-[failed on the same seed](lookup-tail.md), so the choice of proxies for a barely hot key is the next thing to examine.
+The last row removes the failure and causes a worse one at the shipped cost, so we reverted it. We did not trace that one. Two other changes for barely hot keys
+[failed on the same seed](lookup-tail.md#seed-11), so the load around that threshold is the next thing to examine.
