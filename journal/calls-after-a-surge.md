@@ -88,7 +88,7 @@ Failed lookups up to the end of that step, summed over 7 seeds, and in an eighth
 | Those, and 2 requests per tunnel instead of 8 | 15 | 200 |
 
 We kept (a), (b) for a growing queue only, and the cause of (c): the first window after a decrease is only a baseline. That form failed 197 and 286, and with 2 requests per tunnel (`6df5e1cd`) 65 and 101.
-We reverted the latter: it raises the key agreements per lookup of `peak.toml` from 6.5 to 8.1, which we had not looked at. These sums are noisy, and the step still has violations.
+We reverted the latter: it raises the key agreements per lookup of `peak.toml` from 6.5 to 8.1, which we had not looked at. The estimator was tuned and measured on these same seeds. Their sums are noisy, and the step still has violations.
 
 ## Result
 
