@@ -148,6 +148,10 @@ final class AttemptScheduler {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
     }
 
+    int getAttemptCount() {
+        return attempts.getCount();
+    }
+
     /** Returns the most likely reason for a timeout. */
     OperationResult describeTimeout() {
         return TimeoutCause.describeTimeout(

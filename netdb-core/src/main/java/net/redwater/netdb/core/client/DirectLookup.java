@@ -36,7 +36,7 @@ final class DirectLookup {
 
     private final RoutingKey routingKey;
     private final ReadTally tally;
-    private State state = State.FIRST_QUORUM;
+
     private int responseCount;
 
     DirectLookup(RoutingKey routingKey, ReadTally tally) {
@@ -48,7 +48,7 @@ final class DirectLookup {
     @Nullable
     Request createRequest(Attempt attempt, ReplicaGroups groups, boolean rolledBack, boolean congested) {
         int timeoutMillis = getFanOutTimeoutMillis(attempt, congested);
-        if (state == State.FIRST_QUORUM) {
+        if (getState() == State.FIRST_QUORUM) {
             return createFirstRequest(attempt, groups, timeoutMillis);
         }
         // If no answer is missing, the last one came while it could not end the lookup, as with an unverified clock.
@@ -64,7 +64,7 @@ final class DirectLookup {
                         .filter(member -> attempt.canReach(member) && !tally.isProvenFaulty(member))
                         .filter(member -> asksAll || !tally.isAnswerCounted(groups, member))
                         .toList();
-        List<Request.CompletionRule> rules = state == State.ALL_MISSING || asksAll
+        List<Request.CompletionRule> rules = getState() == State.ALL_MISSING || asksAll
                 ? List.of()
                 : CompletionRules.create(
                         targets, selectRetryQuorums(groups), member -> tally.isAnswerCounted(groups, member));
@@ -82,7 +82,7 @@ final class DirectLookup {
     /** Several copies of the record defeat replicas that send useless ones, but a thin or busy path drops a response of that size. */
     private boolean needsSeveralCopies(Attempt attempt, ReplicaGroups groups, boolean congested) {
         // Under congestion, a copy that has not arrived is more likely queued than withheld.
-        boolean hasOneCopyFailed = (state == State.ALL_MISSING && !congested)
+        boolean hasOneCopyFailed = (getState() == State.ALL_MISSING && !congested)
                 || groups.getMembers().stream().anyMatch(tally::isProvenFaulty);
         return hasOneCopyFailed
                 && tally.getReplies().findOverloadResult(groups).isEmpty()
@@ -92,7 +92,14 @@ final class DirectLookup {
     void handleResponse(Attempt attempt, Response response) {
         tally.recordResponse(attempt, response);
         responseCount++;
-        state = state == State.FIRST_QUORUM ? State.MISSING_QUORUM : State.ALL_MISSING;
+    }
+
+    private State getState() {
+        return switch (responseCount) {
+            case 0 -> State.FIRST_QUORUM;
+            case 1 -> State.MISSING_QUORUM;
+            default -> State.ALL_MISSING;
+        };
     }
 
     /** Lists the witnesses and the closest group as spares, which leaves the choice among them to the last relay. */

@@ -56,7 +56,7 @@ final class SentAttempts {
     private final List<SentAttempt> attempts = new ArrayList<>(2);
     private final List<Tunnel> respondingTunnels = new ArrayList<>(2);
 
-    /** The pool's tunnels at the time of the latest attempt. */
+    /** The pool's tunnels at the time of the latest attempt. A first attempt follows no loss, and needs none. */
     private List<Tunnel> knownTunnels = List.of();
 
     SentAttempts(TunnelPool pool, MembershipView membership) {
@@ -67,7 +67,9 @@ final class SentAttempts {
     void addAttempt(Attempt attempt) {
         assert attempt.index() == attempts.size();
         attempts.add(new SentAttempt(attempt));
-        knownTunnels = pool.getAllTunnels();
+        if (attempt.index() > 0) {
+            knownTunnels = pool.getAllTunnels();
+        }
     }
 
     void sendRequest(Attempt attempt, Request request, long roundTripMillis, Consumer<Response> callback) {
@@ -141,7 +143,7 @@ final class SentAttempts {
         return !pool.getTunnels().contains(getLatest().attempt.tunnel());
     }
 
-    /** Returns whether the latest attempt's tunnel does not work, and the pool offers one that has been built since. */
+    /** After a loss, returns whether the latest attempt's tunnel does not work, and the pool offers one that has been built since. */
     boolean isLatestReplaced() {
         return !getLatest().attempt.tunnel().isWorking() && !knownTunnels.containsAll(pool.getTunnels());
     }

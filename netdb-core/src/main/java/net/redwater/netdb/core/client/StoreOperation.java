@@ -65,7 +65,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private final WriteTally tally;
     private final AttemptScheduler scheduler;
     private final WorkSolver solver;
-    private int attemptCount;
     private int responseCount;
     private long maxConfirmationCount;
 
@@ -113,7 +112,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     /** Counts attempts, because each one avoids the tunnels that lost the others. While attempts are refused, only responses count. */
     int getProgress() {
-        return context.lane().isCongested() ? responseCount : attemptCount;
+        return context.lane().isCongested() ? responseCount : scheduler.getAttemptCount();
     }
 
     @Override
@@ -128,7 +127,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     @Override
     public @Nullable Request createRequest(Attempt attempt) {
-        attemptCount++;
         // Every attempt asks every replica, because earlier confirmations may be too old by the time it ends.
         List<Contact> targets = ReplicaGroups.findMembers(context.membership().getWriteTables(), routingKey).stream()
                 .filter(attempt::canReach)

@@ -127,11 +127,7 @@ class FastHedgingTest {
     @Test
     void refusedLatestCallIsHedgedOnlyInTheSecondHalfOfItsTimeAndOncePerRoundTrip() {
         fixture.tunnelsRefusing.set(true);
-        List<Long> attemptTimesMillis = new ArrayList<>();
-        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
-        deliveryFilter =
-                tunnel -> attemptTimesMillis.add(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
-                        && requestTunnels.size() == 1;
+        List<Long> attemptTimesMillis = recordAttemptTimes(tunnel -> requestTunnels.size() == 1);
 
         assertThat(awaitLookup()).isInstanceOf(OperationResult.Busy.class);
         assertThat(attemptTimesMillis).hasSize(3 + 4).endsWith(4_650L, 5_850L, 7_050L, 8_250L);
@@ -146,10 +142,7 @@ class FastHedgingTest {
     @Test
     void congestedIdentitySendsNoAttemptWhoseResponseWouldMissTheDeadline() {
         fixture.tunnelsRefusing.set(true);
-        List<Long> attemptTimesMillis = new ArrayList<>();
-        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
-        deliveryFilter =
-                tunnel -> attemptTimesMillis.add(fixture.network.getScheduler().getMonotonicMillis() - startMillis);
+        List<Long> attemptTimesMillis = recordAttemptTimes(tunnel -> true);
 
         assertThat(awaitLookup()).isInstanceOf(OperationResult.Busy.class);
         assertThat(Collections.max(attemptTimesMillis)).isBetween(6_000L, 9_300 - roundTripMillis);
@@ -229,6 +222,15 @@ class FastHedgingTest {
         fixture.advanceTime(6_000);
 
         assertThat(requestTunnels).endsWith(pool.getTunnels().get(0));
+    }
+
+    private List<Long> recordAttemptTimes(Predicate<Tunnel> filter) {
+        List<Long> attemptTimesMillis = new ArrayList<>();
+        long startMillis = fixture.network.getScheduler().getMonotonicMillis();
+        deliveryFilter =
+                tunnel -> attemptTimesMillis.add(fixture.network.getScheduler().getMonotonicMillis() - startMillis)
+                        && filter.test(tunnel);
+        return attemptTimesMillis;
     }
 
     private void withholdRecord() {

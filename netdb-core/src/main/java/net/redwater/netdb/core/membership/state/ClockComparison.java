@@ -147,7 +147,7 @@ public record ClockComparison(
     private boolean isDecisive(long adjustmentMillis, long toleranceMillis) {
         long agreeingCount = countAgreeing(adjustmentMillis, toleranceMillis);
         int ownCount = ownOffsetMillis.isPresent()
-                        && Math.abs(ownOffsetMillis.getAsLong() + adjustmentMillis) <= toleranceMillis
+                        && isAgreeing(ownOffsetMillis.getAsLong(), adjustmentMillis, toleranceMillis)
                 ? 1
                 : 0;
         return 2 * (agreeingCount + ownCount) > peerCount + (ownOffsetMillis.isPresent() ? 1 : 0)
@@ -166,7 +166,11 @@ public record ClockComparison(
     }
 
     private Stream<Sample> streamAgreeing(long adjustmentMillis, long toleranceMillis) {
-        return samples.stream().filter(sample -> Math.abs(sample.offsetMillis() + adjustmentMillis) <= toleranceMillis);
+        return samples.stream().filter(sample -> isAgreeing(sample.offsetMillis(), adjustmentMillis, toleranceMillis));
+    }
+
+    private static boolean isAgreeing(long offsetMillis, long adjustmentMillis, long toleranceMillis) {
+        return Math.abs(offsetMillis + adjustmentMillis) <= toleranceMillis;
     }
 
     private static <T> long getMedian(List<T> items, ToLongFunction<T> toValue) {
