@@ -115,6 +115,11 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <!-- Test support for all modules. -->
+                <root>${project.basedir}/../src/test/java</root>
+              </compileSourceRoots>
               <compilerArgs combine.children="append">
                 <arg>${errorprone.options} -Xep:NullAway:OFF</arg>
               </compilerArgs>

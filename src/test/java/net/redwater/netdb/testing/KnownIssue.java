@@ -1,0 +1,22 @@
+package net.redwater.netdb.testing;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks a test that asserts the correct behavior, and is expected to fail because of an open bug. The expected failure
+ * is reported as a skipped test. Any other failure, or a pass, fails the build.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(KnownIssueExtension.class)
+public @interface KnownIssue {
+    /** The bug's number in the README's known issues. */
+    String bug();
+
+    /** Text that the message of the expected {@link AssertionError} contains. */
+    String failure();
+}
