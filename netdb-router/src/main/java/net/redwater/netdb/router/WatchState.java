@@ -1,6 +1,7 @@
 package net.redwater.netdb.router;
 
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -38,7 +39,7 @@ final class WatchState {
     boolean acceptResult(LookupResult result, long wallTimeMillis) {
         boolean changed;
         if (result instanceof LookupResult.Found found) {
-            changed = !(delivered instanceof LookupResult.Found previous) || found.version() > previous.version();
+            changed = !(delivered instanceof LookupResult.Found previous) || isNewer(found, previous, wallTimeMillis);
             updateExpiry(found);
             backoff.reset();
         } else if (result instanceof LookupResult.NotFound) {
@@ -73,6 +74,20 @@ final class WatchState {
         long retryAfterMillis =
                 result instanceof Failure.Busy busy ? busy.retryAfter().toMillis() : 0;
         return Math.max(delayMillis, Math.max(MIN_DELAY_MILLIS, retryAfterMillis));
+    }
+
+    /**
+     * The identity has accepted {@code found} after {@code previous} (R2). So a lower version with a later expiry has resumed the
+     * service, and another record of the same version has won a tie.
+     */
+    private static boolean isNewer(LookupResult.Found found, LookupResult.Found previous, long wallTimeMillis) {
+        if (found.version() != previous.version()) {
+            return found.version() > previous.version() || found.expiresAt().isAfter(previous.expiresAt());
+        }
+        return !found.expiresAt().equals(previous.expiresAt())
+                || !Objects.equals(
+                        found.body().findLivePart(wallTimeMillis),
+                        previous.body().findLivePart(wallTimeMillis));
     }
 
     private void updateExpiry(LookupResult.Found found) {

@@ -39,6 +39,24 @@ class WatchStateTest {
     }
 
     @Test
+    void deliversALowerVersionThatResumesTheService() {
+        state.acceptResult(createFound(1L << 50), 0);
+        LookupResult resumed = new LookupResult.Found(
+                true, 7, Instant.ofEpochMilli(3 * LIFETIME_MILLIS), new ServiceRecord(List.of(), Map.of()));
+
+        assertThat(state.acceptResult(resumed, 2 * LIFETIME_MILLIS)).isTrue();
+        assertThat(state.acceptResult(resumed, 2 * LIFETIME_MILLIS)).isFalse();
+    }
+
+    @Test
+    void deliversAnotherRecordOfTheSameVersionButNoExpiryOfAnEntryPoint() {
+        state.acceptResult(createFound(1, 1000, 5000), 0);
+
+        assertThat(state.acceptResult(createFound(1, 5000), 2000)).isFalse();
+        assertThat(state.acceptResult(createFound(1, 6000), 2000)).isTrue();
+    }
+
+    @Test
     void deliversFailureOnceTheRecordHasExpired() {
         state.acceptResult(createFound(1), 0);
 

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.attestation;
 
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -17,7 +18,7 @@ final class ProxiedKey {
         this.routingKey = routingKey;
     }
 
-    /** Returns the stamp above which replicas should attach their record. The master key may continue below an obsolete one (R2). */
+    /** Returns the stamp above which replicas should attach their record. A service may resume below an obsolete one (R2). */
     VersionStamp getKnownStamp() {
         return newestRecord == null || isObsolete(newestRecord) ? VersionStamp.NONE : newestRecord.getStamp();
     }
@@ -37,7 +38,7 @@ final class ProxiedKey {
     void addRecord(SignedRecord record) {
         if (newestRecord == null
                 || isRetainedLonger(record, newestRecord)
-                || (record.getStamp().isNewerThan(newestRecord.getStamp())
+                || (context.network().parameters().isNewer(record, newestRecord, getWallMillis())
                         && !isRetainedLonger(newestRecord, record))) {
             newestRecord = record;
         }
@@ -45,7 +46,10 @@ final class ProxiedKey {
 
     /** Returns whether the replicas keep {@code record} while they may have deleted {@code other}, whichever is higher. */
     private boolean isRetainedLonger(SignedRecord record, SignedRecord other) {
-        return isObsolete(other) && context.network().parameters().isRetained(record.getHeader(), getWallMillis());
+        NetworkParameters parameters = context.network().parameters();
+        return isObsolete(other)
+                && !parameters.isRetained(other.getHeader(), getWallMillis())
+                && parameters.isRetained(record.getHeader(), getWallMillis());
     }
 
     private boolean isObsolete(SignedRecord record) {

@@ -13,7 +13,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The version below which each identity refuses a service's delegated records (R2). A retired key can sign new records until its
+ * The version below which each identity refuses a service's delegations (R2). A retired key can sign new records until its
  * delegation expires, and no later record tells when that is. So entries have no time limit; only a full table evicts the least
  * recently used one. They are indexed and masked like those of {@link VersionMemory}, in the same table.
  */
@@ -34,7 +34,7 @@ final class DelegationMemory {
         this.maxEntryCount = maxEntryCount;
     }
 
-    /** Returns the version below which {@code record} retires delegated records, or 0 if it supersedes no delegation. */
+    /** Returns the version below which {@code record} retires delegations, or 0 if it supersedes no delegation. */
     static long computeMinVersion(SignedRecord record) {
         Delegation delegation = record.getHeader().delegation();
         if (delegation != null) {
@@ -50,7 +50,8 @@ final class DelegationMemory {
 
     /** Returns whether the identity has seen a record that retires the key which signed {@code record}. */
     boolean isRetired(byte[] slotKey, SignedRecord record) {
-        return record.getHeader().delegation() != null && record.getHeader().version() < getMinVersion(slotKey);
+        Delegation delegation = record.getHeader().delegation();
+        return delegation != null && delegation.getMaxVersion() < getMinVersion(slotKey);
     }
 
     long getMinVersion(byte[] slotKey) {
@@ -59,7 +60,11 @@ final class DelegationMemory {
 
     /** Durably retires the delegations that {@code record} supersedes. That takes one write per delegation. */
     void retireDelegations(byte[] slotKey, SignedRecord record, Storage.WriteCallback callback) {
-        long minVersion = computeMinVersion(record);
+        retireDelegations(slotKey, computeMinVersion(record), callback);
+    }
+
+    /** Durably retires the delegations whose ranges end below {@code minVersion}. */
+    void retireDelegations(byte[] slotKey, long minVersion, Storage.WriteCallback callback) {
         if (minVersion == 0) {
             callback.handleCompletion(true);
             return;

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -232,24 +233,35 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 .orElseGet(scheduler::describeTimeout);
     }
 
-    /** Returns false if the read lacks a live version that an earlier lookup saw, and that a retry may find. */
+    /** Returns false if the read conflicts with a version that an earlier lookup saw, which a retry may resolve. */
     private boolean tryFinishRead(ReplicaGroups groups, ReadTally.Strength strength) {
         assert groups.equals(readGroups) || tally.isRead(groups);
         boolean confirmed = strength == ReadTally.Strength.CONFIRMED_READ;
         VersionMemory.SeenVersion seenVersion = versionSlot.getHighestVersion();
+        SignedRecord newestRecord = tally.getNewestRecord();
         rolledBack = isRolledBack();
-        SignedRecord record = rolledBack ? findRetainedRecord(seenVersion.stamp(), confirmed) : tally.getNewestRecord();
+        if (rolledBack && newestRecord != null) {
+            versionSlot.handleRefusedRecord(newestRecord);
+        }
+        SignedRecord record = rolledBack ? findRetainedRecord(seenVersion.stamp(), confirmed) : newestRecord;
         if (record != null) {
             saveVersion(
                     record,
                     !rolledBack && tally.isNewestRecordReplicated(groups),
                     () -> createResult(record, confirmed));
-        } else if (seenVersion.isLive(context.environment().clock())) {
+        } else if (seenVersion.isLive(context.environment().clock()) || mayRefusedRecordBeCurrent(seenVersion)) {
             return false;
         } else {
             finish(new OperationResult.NotFound(confirmed));
         }
         return true;
+    }
+
+    /** An expired version is no evidence against a live record, which may have been saved after it. A retirement is. */
+    private boolean mayRefusedRecordBeCurrent(VersionMemory.SeenVersion seenVersion) {
+        return tally.hasLiveRecord()
+                && !versionSlot.isRetired(Objects.requireNonNull(tally.getNewestRecord()))
+                && !seenVersion.isUnexpiredWithdrawal(context.environment().clock());
     }
 
     private void saveVersion(SignedRecord record, boolean replicated, Supplier<OperationResult> resultSupplier) {
@@ -275,9 +287,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     /** The copy replaces an older live record, or the expired one of a confirmed read. Sybils can hide a newer one from any other read. */
     private @Nullable SignedRecord findRetainedRecord(VersionStamp stamp, boolean confirmed) {
-        return tally.hasLiveRecord() || (confirmed && tally.getNewestRecord() != null)
+        SignedRecord record = tally.hasLiveRecord() || (confirmed && tally.getNewestRecord() != null)
                 ? context.retainedRecords().findRecord(target.getKey(), stamp)
                 : null;
+        return record == null || versionSlot.isRetired(record) ? null : record;
     }
 
     private OperationResult createResult(SignedRecord record, boolean confirmed) {

@@ -176,8 +176,7 @@ final class ProxiedLookup {
         if (ProxySelector.isRouteOutdated(route, referral.proxyCount())) {
             route = route.withoutProxies();
         }
-        // A proxy leaves out a record below the known one, and the master key may continue below an obsolete version
-        // (R2).
+        // A proxy leaves out a record below the known one, and a service may resume below an obsolete version (R2).
         SignedRecord record = route.record();
         long nowMillis = context.environment().clock().getWallTimeMillis();
         if (record != null

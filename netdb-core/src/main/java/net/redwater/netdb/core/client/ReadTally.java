@@ -1,15 +1,16 @@
 package net.redwater.netdb.core.client;
 
-import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -40,10 +41,8 @@ final class ReadTally {
     private final ReplicaReplies replies = new ReplicaReplies();
     private @Nullable SignedRecord newestRecord;
 
-    /** Versions in the delegations' range whose retention has ended. The master key may have continued below them. */
-    private final Set<VersionStamp> obsoleteStamps = new HashSet<>();
-
-    private @Nullable SignedRecord obsoleteRecord;
+    /** Expired records in the delegations' range, below which the service may have resumed. Each attachment adds at most one. */
+    private final NavigableMap<VersionStamp, SignedRecord> obsoleteRecords = new TreeMap<>();
 
     /** The wall time that chose the routing key, and that of the latest response. */
     private final long startWallMillis;
@@ -63,15 +62,20 @@ final class ReadTally {
     /** Returns the newest authentic record received, which may have expired. */
     @Nullable
     SignedRecord getNewestRecord() {
-        if (newestRecord == null || obsoleteRecord == null) {
-            return newestRecord == null ? obsoleteRecord : newestRecord;
+        if (obsoleteRecords.isEmpty()) {
+            return newestRecord;
         }
-        return newestRecord.getStamp().isNewerThan(obsoleteRecord.getStamp())
-                        || context.network()
-                                .parameters()
-                                .isResumedAfter(newestRecord.getHeader(), obsoleteRecord.getHeader(), startWallMillis)
-                ? newestRecord
-                : obsoleteRecord;
+        // The rule is not transitive, so a lower record counts only if it supersedes each higher one.
+        NavigableMap<VersionStamp, SignedRecord> records = new TreeMap<>(obsoleteRecords);
+        if (newestRecord != null) {
+            records.put(newestRecord.getStamp(), newestRecord);
+        }
+        NetworkParameters parameters = context.network().parameters();
+        return records.values().stream()
+                .filter(record -> records.tailMap(record.getStamp(), false).values().stream()
+                        .allMatch(higher -> parameters.isNewer(record, higher, startWallMillis)))
+                .findFirst()
+                .orElseThrow();
     }
 
     VersionStamp getNewestStamp() {
@@ -189,7 +193,7 @@ final class ReadTally {
     }
 
     private boolean isBacked(DirectoryReply.Answer answer) {
-        return !answer.stamp().isNewerThan(getNewestStamp()) || obsoleteStamps.contains(answer.stamp());
+        return !answer.stamp().isNewerThan(getNewestStamp()) || obsoleteRecords.containsKey(answer.stamp());
     }
 
     /** Returns a number that grows with each replica that is heard for the first time, and with each answer that counts. */
@@ -230,10 +234,7 @@ final class ReadTally {
         }
         SignedRecord record = context.validateAttachment(target.getKey(), attachment);
         if (context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), startWallMillis)) {
-            obsoleteStamps.add(record.getStamp());
-            if (obsoleteRecord == null || record.getStamp().isNewerThan(obsoleteRecord.getStamp())) {
-                obsoleteRecord = record;
-            }
+            obsoleteRecords.put(record.getStamp(), record);
         } else if (record.getStamp().isNewerThan(getNewestStamp())) {
             newestRecord = record;
         }

@@ -9,8 +9,10 @@ import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.record.VersionTerms;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
@@ -24,10 +26,15 @@ import net.redwater.netdb.core.wire.ByteWriter;
 final class VersionMemory {
     private static final int MAX_ENTRY_COUNT = 200_000;
     private static final long SWEEP_INTERVAL_MILLIS = 60_000;
+
+    /** One transaction of more deletions would delay the writes that lookups wait for. */
+    private static final int MAX_DELETIONS_PER_SWEEP = 10_000;
+
+    private static final long BACKLOG_SWEEP_INTERVAL_MILLIS = 1000;
     private static final int INDEX_BYTES = 2 * Long.BYTES;
     private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.BYTES;
 
-    /** A version, and the wall time until which a lookup can return it; for a withdrawal that is its negated expiry, or 0. */
+    /** A version, and the wall time until which a lookup can return it; for a withdrawal that is its negated expiry, or 0 if unknown. */
     record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
         static final SeenVersion NONE = new SeenVersion(VersionStamp.NONE, 0);
 
@@ -41,6 +48,15 @@ final class VersionMemory {
         boolean isLive(Clock clock) {
             return Math.min(clock.getWallTimeMillis(), clock.getSystemTimeMillis()) < liveUntilMillis;
         }
+
+        boolean isUnexpiredWithdrawal(Clock clock) {
+            return clock.getWallTimeMillis() < -liveUntilMillis;
+        }
+
+        /** Rows that were written before withdrawals had their expiry stored. */
+        private boolean isExpiryUnknown() {
+            return liveUntilMillis == 0 && !equals(NONE);
+        }
     }
 
     private final Environment environment;
@@ -48,10 +64,14 @@ final class VersionMemory {
     private final Map<Index, Entry> entries = new HashMap<>();
     private final DelegationMemory delegations;
 
+    /** In running time. */
+    private final long loadMillis;
+
     VersionMemory(Environment environment, NetworkParameters parameters) {
         this.environment = environment;
         this.parameters = parameters;
         delegations = new DelegationMemory(environment, DelegationMemory.MAX_ENTRY_COUNT);
+        loadMillis = environment.clock().getRunningMillis();
         environment.storage().load(Storage.Table.VERSIONS, this::loadEntry);
     }
 
@@ -85,17 +105,22 @@ final class VersionMemory {
 
     private void deleteObsoleteEntries() {
         long nowMillis = environment.clock().getRunningMillis();
-        entries.entrySet().removeIf(entry -> {
-            boolean obsolete = entry.getValue().deletionTimeMillis <= nowMillis;
-            if (obsolete) {
-                environment
-                        .storage()
-                        .delete(Storage.Table.VERSIONS, entry.getKey().encode());
-            }
-            return obsolete;
-        });
+        List<Index> obsoleteIndexes = entries.entrySet().stream()
+                .filter(entry -> entry.getValue().deletionTimeMillis <= nowMillis)
+                .limit(MAX_DELETIONS_PER_SWEEP)
+                .map(Map.Entry::getKey)
+                .toList();
+        for (Index index : obsoleteIndexes) {
+            entries.remove(index);
+            environment.storage().delete(Storage.Table.VERSIONS, index.encode());
+        }
         if (!entries.isEmpty()) {
-            environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteEntries);
+            boolean hasBacklog = obsoleteIndexes.size() == MAX_DELETIONS_PER_SWEEP;
+            environment
+                    .scheduler()
+                    .schedule(
+                            hasBacklog ? BACKLOG_SWEEP_INTERVAL_MILLIS : SWEEP_INTERVAL_MILLIS,
+                            this::deleteObsoleteEntries);
         }
     }
 
@@ -134,31 +159,78 @@ final class VersionMemory {
                     callback.handleCompletion(!outcomes.contains(false));
                 }
             };
-            delegations.retireDelegations(slotKey, record, outcomeCollector);
-            saveStamp(record, outcomeCollector);
+            retireDelegations(record, outcomeCollector);
+            saveStamp(SeenVersion.of(record), record.getHeader().type(), outcomeCollector);
         }
 
         /**
-         * Returns whether the highest version supersedes {@code record}. A master key returns to millisecond versions once the
-         * network has deleted a higher one, so its record counts if it was published after that one's expiry. The higher one
-         * is superseded from then on, because saving it again would admit the master key's earlier records.
+         * Learns from an authentic {@code record} that is superseded or retired. It still retires the delegations before its own. If it
+         * is refused for want of the highest version's expiry, the bound on that is stored, so that no restart postpones it.
+         */
+        void handleRefusedRecord(SignedRecord record) {
+            SeenVersion seen = getHighestVersion();
+            RecordType type = record.getHeader().type();
+            retireDelegations(record, Storage.WriteCallback.NONE);
+            if (seen.isExpiryUnknown() && SeenVersion.of(record).isLive(environment.clock()) && !isRetired(record)) {
+                saveStamp(
+                        new SeenVersion(seen.stamp(), getMaxExpiryMillis(seen, type)),
+                        type,
+                        Storage.WriteCallback.NONE);
+            }
+        }
+
+        /**
+         * Returns whether the highest version supersedes {@code record}, as in {@link NetworkParameters#isNewer}. An obsolete version
+         * stays superseded by the lower one that has resumed after it, because saving it again would admit that one's predecessors.
          */
         boolean isSuperseded(SignedRecord record) {
             SeenVersion seen = getHighestVersion();
-            RecordHeader header = record.getHeader();
-            long seenExpiryMillis = Math.abs(seen.liveUntilMillis());
-            boolean isInDelegatedRange =
-                    Delegation.isDelegatedVersion(seen.stamp().version());
+            RecordType type = record.getHeader().type();
+            VersionTerms terms = VersionTerms.of(record.getHeader());
+            Clock clock = environment.clock();
+            long wallTimeMillis = clock.getWallTimeMillis();
             if (seen.stamp().isNewerThan(record.getStamp())) {
-                return !(isInDelegatedRange
-                        && seenExpiryMillis != 0
-                        && parameters.isResumedAfter(header, seenExpiryMillis));
+                // A forward step of most clocks may be undone, so the highest version must have expired without it.
+                long advanceMillis = Math.max(0, clock.getRecentAdjustmentMillis(parameters.getRetentionMillis(type)));
+                return !parameters.isResumedAfter(terms, getMaxTerms(seen, type), wallTimeMillis - advanceMillis);
             }
-            return parameters.isObsoleteDelegatedVersion(
-                            header, environment.clock().getWallTimeMillis())
-                    && seenExpiryMillis >= header.expiresAtMillis() + parameters.maxClockSkewMillis()
-                    // A master key's version in the delegations' range retires every version below itself.
-                    && (!isInDelegatedRange || seen.stamp().version() <= delegations.getMinVersion(slotKey));
+            return terms.isObsolete(wallTimeMillis)
+                    && !seen.stamp().equals(record.getStamp())
+                    && !seen.isExpiryUnknown()
+                    && parameters.isResumedAfter(getMaxTerms(seen, type), terms, wallTimeMillis);
+        }
+
+        /** A row has no publish time and no signer. Their upper bounds can only make the identity refuse more. */
+        private VersionTerms getMaxTerms(SeenVersion seen, RecordType type) {
+            long version = seen.stamp().version();
+            long expiryMillis = getMaxExpiryMillis(seen, type);
+            // A master key's version in the delegations' range raises the minimum version to itself.
+            boolean isDelegated =
+                    Delegation.isDelegatedVersion(version) && version > delegations.getMinVersion(slotKey);
+            return new VersionTerms(
+                    version,
+                    expiryMillis,
+                    expiryMillis,
+                    isDelegated ? Delegation.getRangeEnd(version) : RecordHeader.MAX_INTEGER);
+        }
+
+        /** A version of unknown expiry was accepted before the rows were loaded, and was then dated at most a skew ahead. */
+        private long getMaxExpiryMillis(SeenVersion seen, RecordType type) {
+            if (!seen.isExpiryUnknown()) {
+                return Math.abs(seen.liveUntilMillis());
+            }
+            Clock clock = environment.clock();
+            long loadWallMillis = clock.getWallTimeMillis() - (clock.getRunningMillis() - loadMillis);
+            return loadWallMillis + parameters.maxClockSkewMillis() + parameters.getLifetimeMillis(type);
+        }
+
+        /** Includes the highest version, whose row may be older than {@link DelegationMemory}. */
+        private void retireDelegations(SignedRecord record, Storage.WriteCallback callback) {
+            long seenVersion = getHighestVersion().stamp().version();
+            long seenMinVersion =
+                    Delegation.isDelegatedVersion(seenVersion) ? Delegation.getRangeStart(seenVersion) : 0;
+            delegations.retireDelegations(
+                    slotKey, Math.max(seenMinVersion, DelegationMemory.computeMinVersion(record)), callback);
         }
 
         /** Returns whether the identity has seen a later delegation than that of {@code record}, however long ago. */
@@ -166,9 +238,8 @@ final class VersionMemory {
             return delegations.isRetired(slotKey, record);
         }
 
-        private void saveStamp(SignedRecord record, Storage.WriteCallback callback) {
+        private void saveStamp(SeenVersion version, RecordType type, Storage.WriteCallback callback) {
             Entry previous = entries.get(index);
-            SeenVersion version = SeenVersion.of(record);
             if (previous != null && previous.durable && getHighestVersion().equals(version)) {
                 callback.handleCompletion(true);
             } else if (previous == null && isFull()) {
@@ -181,10 +252,7 @@ final class VersionMemory {
                         environment.crypto(),
                         slotKey,
                         writer.writeLong(version.liveUntilMillis()).toByteArray());
-                Entry entry = addEntry(
-                        index,
-                        value,
-                        parameters.getRetentionMillis(record.getHeader().type()));
+                Entry entry = addEntry(index, value, parameters.getRetentionMillis(type));
                 environment.storage().put(Storage.Table.VERSIONS, index.encode(), value, durable -> {
                     entry.durable = durable;
                     callback.handleCompletion(durable);

@@ -189,24 +189,12 @@ final class RecordStore {
     void putRecord(
             RoutingKey routingKey, SignedRecord record, long maxRetentionMillis, Storage.WriteCallback callback) {
         PendingWrite earlierWrite = pendingWrites.get(routingKey);
-        if (earlierWrite != null
-                && (isResumedAfter(record, earlierWrite.record) || isResumedAfter(earlierWrite.record, record))) {
-            // Concurrent writes must be in the order of their versions.
-            earlierWrite.callbacks.add(unused -> putRecord(routingKey, record, maxRetentionMillis, callback));
-            return;
-        }
         VersionStamp stamp = record.getStamp();
-        SignedRecord durableRecord = records.get(routingKey);
-        if (durableRecord != null
-                && durableRecord.getStamp().isNewerThan(stamp)
-                && isResumedAfter(record, durableRecord)) {
-            removeRecord(routingKey);
-        } else if (!stamp.isNewerThan(getStamp(routingKey))
-                || (durableRecord != null && isResumedAfter(durableRecord, record))) {
+        if (!isNewer(record, records.get(routingKey))) {
             callback.handleCompletion(true);
             return;
         }
-        if (earlierWrite != null && !stamp.isNewerThan(earlierWrite.record.getStamp())) {
+        if (earlierWrite != null && !isNewer(record, earlierWrite.record)) {
             earlierWrite.callbacks.add(callback);
             return;
         }
@@ -222,7 +210,7 @@ final class RecordStore {
             pendingWrites.remove(routingKey, write);
             assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
             (durable ? storedCounter : failedWriteCounter).increment();
-            if (durable && stamp.isNewerThan(getStamp(routingKey))) {
+            if (durable && isNewer(record, records.get(routingKey))) {
                 if (stamp.version() == getStamp(routingKey).version()) {
                     tiedRecords.put(routingKey, records.get(routingKey));
                 }
@@ -233,9 +221,9 @@ final class RecordStore {
         });
     }
 
-    private boolean isResumedAfter(SignedRecord later, SignedRecord earlier) {
-        return parameters.isResumedAfter(
-                later.getHeader(), earlier.getHeader(), environment.clock().getWallTimeMillis());
+    private boolean isNewer(SignedRecord record, @Nullable SignedRecord other) {
+        return other == null
+                || parameters.isNewer(record, other, environment.clock().getWallTimeMillis());
     }
 
     /** Deletes the records whose every older version has expired on every clock (R2). */
@@ -273,7 +261,7 @@ final class RecordStore {
     }
 
     private void addDurableRecord(RoutingKey routingKey, SignedRecord record, long maxRetentionMillis) {
-        assert record.getStamp().isNewerThan(getStamp(routingKey)) : "the version of a key must only rise";
+        assert isNewer(record, records.get(routingKey)) : "a record must supersede the one that it replaces";
         RecordHeader header = record.getHeader();
         long retentionMillis = parameters.getRetentionMillis(header.type());
         long keptMillis = Math.max(Math.min(retentionMillis, maxRetentionMillis), getRetentionLeftMillis(routingKey));

@@ -79,6 +79,16 @@ public record Delegation(
         return version >= MIN_DELEGATED_VERSION;
     }
 
+    /** Returns the first version of the delegation whose range contains {@code version}. */
+    public static long getRangeStart(long version) {
+        return version - version % VERSION_COUNT;
+    }
+
+    /** Returns the last version of the delegation whose range contains {@code version}. */
+    public static long getRangeEnd(long version) {
+        return getRangeStart(version) + VERSION_COUNT - 1;
+    }
+
     /** Returns the lowest version that supersedes every delegation issued until {@code wallTimeMillis}. */
     public static long getRevokingVersion(long wallTimeMillis) {
         return (wallTimeMillis / 1000 + 1) * VERSION_COUNT;

@@ -58,22 +58,33 @@ public record NetworkParameters(
         return wallTimeMillis < header.publishTimeMillis() + getRetentionMillis(header.type());
     }
 
-    /** Returns whether {@code header} has a version in the delegations' range that the network may have deleted. */
+    /** Returns whether {@code header} has an expired version in the delegations' range, which a lower one may supersede. */
     public boolean isObsoleteDelegatedVersion(RecordHeader header, long wallTimeMillis) {
-        return Delegation.isDelegatedVersion(header.version()) && !isRetained(header, wallTimeMillis);
+        return VersionTerms.of(header).isObsolete(wallTimeMillis);
     }
 
     /**
-     * Returns whether {@code later} supersedes {@code earlier} even with a lower version (R2). A master key returns to millisecond
-     * versions once the network has deleted a higher one, which a replica that was away may still hold.
+     * Returns whether {@code record} supersedes {@code other}: by its stamp (R1), unless the lower one has resumed after the higher
+     * (R2). That acts as an early deletion of the higher one, and is not transitive, so this is no order to sort by.
      */
-    public boolean isResumedAfter(RecordHeader later, RecordHeader earlier, long wallTimeMillis) {
-        return isObsoleteDelegatedVersion(earlier, wallTimeMillis) && isResumedAfter(later, earlier.expiresAtMillis());
+    public boolean isNewer(SignedRecord record, SignedRecord other, long wallTimeMillis) {
+        VersionTerms terms = VersionTerms.of(record.getHeader());
+        VersionTerms otherTerms = VersionTerms.of(other.getHeader());
+        return isNewer(terms, otherTerms, wallTimeMillis)
+                || (!isNewer(otherTerms, terms, wallTimeMillis)
+                        && record.getStamp().isNewerThan(other.getStamp()));
     }
 
-    /** Returns whether the master key published {@code header} after {@code expiryMillis} had passed on every clock. */
-    public boolean isResumedAfter(RecordHeader header, long expiryMillis) {
-        return header.delegation() == null && header.publishTimeMillis() >= expiryMillis + maxClockSkewMillis;
+    /** Like {@link #isNewer(SignedRecord, SignedRecord, long)}, but false where only the header hashes could decide. */
+    public boolean isNewer(VersionTerms first, VersionTerms second, long wallTimeMillis) {
+        return first.version() > second.version()
+                ? !isResumedAfter(second, first, wallTimeMillis)
+                : isResumedAfter(first, second, wallTimeMillis);
+    }
+
+    /** Applies {@link VersionTerms#isResumedAfter} with this network's clock skew. */
+    public boolean isResumedAfter(VersionTerms later, VersionTerms earlier, long wallTimeMillis) {
+        return later.isResumedAfter(earlier, wallTimeMillis, maxClockSkewMillis);
     }
 
     private static void requireAtLeast(String name, long millis, long minMillis) {

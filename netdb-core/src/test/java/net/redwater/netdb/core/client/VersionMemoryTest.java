@@ -6,18 +6,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.NetworkClock;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.TestHost;
+import net.redwater.netdb.core.wire.ByteWriter;
 import org.junit.jupiter.api.Test;
 
 class VersionMemoryTest {
     private static final long DAY_MILLIS = TestRecords.DAY_MILLIS;
     private static final long NOW_MILLIS = 20_000 * DAY_MILLIS;
+    private static final long RESUME_MILLIS =
+            NOW_MILLIS + TestRecords.PARAMETERS.serviceLifetimeMillis() + TestRecords.PARAMETERS.maxClockSkewMillis();
     private static final byte[] SECRET = new byte[32];
 
     private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
@@ -76,6 +81,7 @@ class VersionMemoryTest {
         VersionMemory.Slot slot = loadSlot(host.getEnvironment());
         slot.saveVersion(newerKeysRecord, Storage.WriteCallback.NONE);
         long resumeMillis = newerKeysRecord.getHeader().expiresAtMillis() + TestRecords.PARAMETERS.maxClockSkewMillis();
+        setWallTime(resumeMillis);
 
         assertThat(slot.isSuperseded(records.signAt(resumeMillis - 1))).isTrue();
         assertThat(slot.isSuperseded(records.signAt(resumeMillis))).isFalse();
@@ -90,6 +96,92 @@ class VersionMemoryTest {
         slot.saveVersion(records.signAt(NOW_MILLIS + DAY_MILLIS), Storage.WriteCallback.NONE);
 
         assertThat(slot.isSuperseded(newerKeysRecord)).isTrue();
+    }
+
+    @Test
+    void expiredVersionYieldsToItsOwnDelegationButNotToARetiredOne() {
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        slot.saveVersion(newerKeysRecord, Storage.WriteCallback.NONE);
+        setWallTime(RESUME_MILLIS);
+        SignedRecord resumed = signDelegated(NOW_MILLIS, 3, RESUME_MILLIS);
+
+        assertThat(slot.isSuperseded(signDelegated(NOW_MILLIS - DAY_MILLIS, 3, RESUME_MILLIS)))
+                .isTrue();
+        assertThat(slot.isSuperseded(signDelegated(NOW_MILLIS, 3, RESUME_MILLIS - 1)))
+                .isTrue();
+        assertThat(slot.isSuperseded(resumed)).isFalse();
+        slot.saveVersion(resumed, Storage.WriteCallback.NONE);
+        assertThat(slot.isSuperseded(newerKeysRecord)).isTrue();
+        assertThat(slot.isSuperseded(signDelegated(NOW_MILLIS, 2, RESUME_MILLIS)))
+                .isTrue();
+    }
+
+    @Test
+    void masterKeysVersionInsideARangeDoesNotRetireItsDelegation() {
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        long version = newerKeysRecord.getHeader().version();
+        slot.saveVersion(
+                SignedRecord.sign(
+                        records.crypto, TestRecords.PARAMETERS, records.service, version, NOW_MILLIS, new byte[] {1}),
+                Storage.WriteCallback.NONE);
+
+        assertThat(slot.isRetired(signDelegated(NOW_MILLIS, 3, RESUME_MILLIS))).isFalse();
+    }
+
+    @Test
+    void refusedRecordRetiresEarlierDelegations() {
+        setWallTime(RESUME_MILLIS);
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        SignedRecord retiredKeysRecord = signDelegated(NOW_MILLIS - DAY_MILLIS, 0, RESUME_MILLIS);
+        slot.saveVersion(retiredKeysRecord, Storage.WriteCallback.NONE);
+
+        slot.handleRefusedRecord(newerKeysRecord);
+
+        assertThat(slot.isRetired(retiredKeysRecord)).isTrue();
+    }
+
+    @Test
+    void withdrawalRowWithoutExpiryYieldsAfterTheBoundOfTheFirstRefusal() {
+        putWithdrawalRowWithoutExpiry(newerKeysRecord.getStamp());
+        setWallTime(NOW_MILLIS);
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        assertThat(slot.isSuperseded(records.signAt(NOW_MILLIS))).isTrue();
+        slot.handleRefusedRecord(records.signAt(NOW_MILLIS));
+        network.getScheduler().advanceTime(100);
+
+        long resumeMillis = RESUME_MILLIS + TestRecords.PARAMETERS.maxClockSkewMillis();
+        setWallTime(resumeMillis);
+        VersionMemory.Slot restartedSlot = loadSlot(host.getEnvironment());
+        assertThat(restartedSlot.isSuperseded(records.signAt(resumeMillis - 1))).isTrue();
+        assertThat(restartedSlot.isSuperseded(records.signAt(resumeMillis))).isFalse();
+    }
+
+    @Test
+    void withdrawalRowWithoutExpiryYieldsARetentionAfterTheStartAndKeepsItsRetirements() {
+        putWithdrawalRowWithoutExpiry(newerKeysRecord.getStamp());
+        setWallTime(NOW_MILLIS);
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        long retentionMillis = TestRecords.PARAMETERS.getRetentionMillis(RecordType.SERVICE);
+        network.getScheduler().advanceTime(retentionMillis);
+        SignedRecord resumed = records.signAt(NOW_MILLIS + retentionMillis);
+
+        assertThat(slot.isSuperseded(resumed)).isFalse();
+        slot.saveVersion(resumed, Storage.WriteCallback.NONE);
+        assertThat(slot.isRetired(olderKeysRecord)).isTrue();
+    }
+
+    @Test
+    void sweepDeletesManyRowsInSeveralBatches() {
+        Map<byte[], byte[]> rows = host.getStorage().getDurableEntries(Storage.Table.VERSIONS);
+        for (int index = 0; index < 25_000; index++) {
+            rows.put(new VersionMemory.Index(0, index).encode(), new byte[32]);
+        }
+        loadSlot(host.getEnvironment());
+
+        network.getScheduler().advanceTime(TestRecords.PARAMETERS.getMaxRetentionMillis() + 500);
+        assertThat(rows.size()).isEqualTo(15_000);
+        network.getScheduler().advanceTime(2000);
+        assertThat(rows).isEmpty();
     }
 
     @Test
@@ -127,6 +219,29 @@ class VersionMemoryTest {
     }
 
     private SignedRecord signDelegated(long issuedAtMillis, long versionIndex) {
-        return records.signDelegated(records.delegate(issuedAtMillis, 30 * DAY_MILLIS), versionIndex, NOW_MILLIS);
+        return signDelegated(issuedAtMillis, versionIndex, NOW_MILLIS);
+    }
+
+    private SignedRecord signDelegated(long issuedAtMillis, long versionIndex, long publishTimeMillis) {
+        return records.signDelegated(
+                records.delegate(issuedAtMillis, 30 * DAY_MILLIS), versionIndex, publishTimeMillis);
+    }
+
+    private void setWallTime(long wallTimeMillis) {
+        host.setClockOffsetMillis(0);
+        host.setClockOffsetMillis(wallTimeMillis - host.getEnvironment().clock().getWallTimeMillis());
+    }
+
+    private void putWithdrawalRowWithoutExpiry(VersionStamp stamp) {
+        byte[] slotKey =
+                records.crypto.hmac(SECRET, records.service.address().getKey().toByteArray());
+        ByteWriter writer = new ByteWriter().writeLong(1);
+        stamp.write(writer);
+        host.getStorage()
+                .getDurableEntries(Storage.Table.VERSIONS)
+                .put(
+                        VersionMemory.Index.decode(records.crypto.hash(slotKey)).encode(),
+                        VersionMemory.applyMask(
+                                records.crypto, slotKey, writer.writeLong(0).toByteArray()));
     }
 }

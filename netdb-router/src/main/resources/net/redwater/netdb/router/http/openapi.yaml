@@ -477,7 +477,12 @@ components:
           description: With STANDBY and SUPERSEDED, version and expires_at are those of another host's record.
         authorized_clients: { $ref: "#/components/schemas/AuthorizedClients" }
         confirmed: { type: boolean, description: Whether complete quorums back the result. }
-        version: { type: [integer, "null"], format: int64, description: Null without a record. Higher is newer. }
+        version:
+          type: [integer, "null"]
+          format: int64
+          description: >-
+            Null without a record. It rises while a service is live, but can be lower after a lapse. A client identity's latest
+            result is its newest, so do not compare versions.
         expires_at: { type: [string, "null"], format: date-time }
         entry_points: { $ref: "#/components/schemas/EntryPoints" }
         options: { $ref: "#/components/schemas/Options" }

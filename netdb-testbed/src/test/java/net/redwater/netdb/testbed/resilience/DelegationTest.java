@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
@@ -30,6 +31,7 @@ import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service's owner keeps the master key offline, and replaces a stolen delegated key. */
 class DelegationTest {
@@ -219,12 +221,62 @@ class DelegationTest {
                                 ? network.awaitResult(host.getPublisher(master)::withdraw)
                                 : host.publish(delegate(DAY_MILLIS), network.createRecord()))
                 .isInstanceOf(OperationResult.Saved.class);
+        assertResumesDespiteReturningReplicas(
+                master, returningCount, version -> !Delegation.isDelegatedVersion(version));
+    }
+
+    @ParameterizedTest(name = "returning replicas: {0}")
+    @ValueSource(ints = {1, 3})
+    void obsoleteVersionOfReturningReplicasNeitherHidesNorReplacesItsOwnDelegationsRecord(int returningCount) {
+        ServiceIdentity key = delegate(365 * DAY_MILLIS);
+        long expiredVersion = publishAheadOfTheClock(key);
+
+        assertResumesDespiteReturningReplicas(key, returningCount, version -> version < expiredVersion);
+    }
+
+    @Test
+    void readerOfAnExpiredVersionFindsTheLowerOneThatResumesTheService() {
+        ServiceIdentity key = delegate(365 * DAY_MILLIS);
+        long expiredVersion = publishAheadOfTheClock(key);
+        network.advanceTime(600_000);
+        assertThat(reader.lookup(master.address())).isInstanceOf(OperationResult.Found.class);
+        network.advanceTime(300_000);
+
+        assertThat(assertSaved(network.getRouter(23), key, record).getHeader().version())
+                .isLessThan(expiredVersion);
+        assertFound(reader, master, record);
+    }
+
+    /** The reader cannot tell this record from one that its expired version has superseded. */
+    @Test
+    void readerDoesNotDenyALiveRecordBelowAnExpiredVersion() {
+        ServiceIdentity key = delegate(365 * DAY_MILLIS);
+        publishAheadOfTheClock(key);
+        network.advanceTime(600_000);
+        assertThat(reader.lookup(master.address())).isInstanceOf(OperationResult.Found.class);
+        long publishTimeMillis = network.getTimeMillis();
+        network.advanceTime(300_000);
+
+        storeOnAllReplicas(key, key.delegation().getMinVersion(), publishTimeMillis, new byte[] {1});
+        assertThat(reader.lookup(master.address()))
+                .isEqualTo(new OperationResult.Unavailable(
+                        "the replicas hold an older version than this client has seen"));
+    }
+
+    /** Returns the saved version. */
+    private long publishAheadOfTheClock(ServiceIdentity key) {
+        storeOnAllReplicas(key, key.delegation().getMinVersion() + 1000);
+        return assertSaved(host, key, network.createRecord()).getHeader().version();
+    }
+
+    private void assertResumesDespiteReturningReplicas(
+            ServiceIdentity key, int returningCount, LongPredicate isExpectedVersion) {
         List<SimulatedRouter> replicas = network.getClosestReplicas(master.address());
         List<SimulatedRouter> returning = replicas.subList(0, returningCount);
         returning.forEach(SimulatedRouter::crash);
         network.advanceTime(1_100_000);
-        SignedRecord saved = assertSaved(network.getRouter(23), master, record);
-        assertThat(Delegation.isDelegatedVersion(saved.getHeader().version())).isFalse();
+        SignedRecord saved = assertSaved(network.getRouter(23), key, record);
+        assertThat(saved.getHeader().version()).matches(isExpectedVersion::test);
 
         returning.forEach(SimulatedRouter::start);
         network.advanceTime(180_000);
@@ -248,9 +300,13 @@ class DelegationTest {
     }
 
     private void storeOnAllReplicas(ServiceIdentity key, long version) {
+        storeOnAllReplicas(key, version, network.getTimeMillis(), new byte[0]);
+    }
+
+    private void storeOnAllReplicas(ServiceIdentity key, long version, long publishTimeMillis, byte[] body) {
         NetworkDefinition definition = network.getDefinition();
-        SignedRecord signed = SignedRecord.sign(
-                network.getCrypto(), definition.parameters(), key, version, network.getTimeMillis(), new byte[0]);
+        SignedRecord signed =
+                SignedRecord.sign(network.getCrypto(), definition.parameters(), key, version, publishTimeMillis, body);
         for (RoutingKey routingKey : definition.getRoutingKeys(network.getCrypto(), signed)) {
             List<Request.Target> targets = Request.Target.createAll(
                     FloodfillTable.of(definition.founders())
