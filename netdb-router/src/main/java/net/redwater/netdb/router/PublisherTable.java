@@ -15,7 +15,7 @@ import net.redwater.netdb.core.runtime.Scheduler;
 
 /**
  * The core publisher of each service, used only on the loop. A service has at most one owner that republishes it, since
- * two would keep superseding each other's records.
+ * two would keep superseding each other's records. A publisher stays here while it has calls, so that none of them supersedes a later one.
  */
 final class PublisherTable {
     static final int MAX_SERVICE_COUNT = 256;
@@ -27,6 +27,9 @@ final class PublisherTable {
     private final Scheduler scheduler;
     private final Map<RecordKey, Publisher> ownedPublishers = new HashMap<>();
     private final Map<RecordKey, IdlePublisher> idlePublishers = new HashMap<>();
+
+    /** The publishers of ended publications, until their last call ends. They do not count toward the limit. */
+    private final Map<RecordKey, IdlePublisher> closingPublishers = new HashMap<>();
 
     private record IdlePublisher(byte[] seed, Publisher publisher, Cancellable idleTimer) {}
 
@@ -74,17 +77,19 @@ final class PublisherTable {
 
     /** Makes the caller the owner of a service without a {@link #findConflict conflict}. */
     Publisher acquirePublisher(ServiceIdentity service) {
-        IdlePublisher idle = idlePublishers.remove(service.address().key());
-        if (idle != null) {
-            idle.idleTimer().cancel();
-            // A service's master key and its delegated keys share its address.
-            if (!Arrays.equals(idle.seed(), service.seed())) {
-                idle.publisher().close();
-                idle = null;
+        RecordKey key = service.address().key();
+        IdlePublisher previous = (idlePublishers.containsKey(key) ? idlePublishers : closingPublishers).remove(key);
+        // A service's master key and its delegated keys share its address.
+        Publisher publisher = previous != null && Arrays.equals(previous.seed(), service.seed())
+                ? previous.publisher()
+                : publisherFactory.apply(service);
+        if (previous != null) {
+            previous.idleTimer().cancel();
+            if (!previous.publisher().equals(publisher)) {
+                previous.publisher().handOverTo(publisher);
             }
         }
-        Publisher publisher = idle == null ? publisherFactory.apply(service) : idle.publisher();
-        ownedPublishers.put(service.address().key(), publisher);
+        ownedPublishers.put(key, publisher);
         return publisher;
     }
 
@@ -99,8 +104,15 @@ final class PublisherTable {
         idlePublishers.put(key, new IdlePublisher(service.seed(), publisher, idleTimer));
     }
 
-    /** Ends the ownership of a publisher and its republishing. */
+    /** Ends the ownership of a publisher and its republishing. A withdrawal continues. */
     void closePublisher(ServiceIdentity service) {
-        Objects.requireNonNull(ownedPublishers.remove(service.address().key())).close();
+        RecordKey key = service.address().key();
+        Publisher publisher = Objects.requireNonNull(ownedPublishers.remove(key));
+        Cancellable idleTimer = publisher.runWhenIdle(() -> {
+            closingPublishers.remove(key);
+            publisher.close();
+        });
+        closingPublishers.put(key, new IdlePublisher(service.seed(), publisher, idleTimer));
+        publisher.stopHosting();
     }
 }

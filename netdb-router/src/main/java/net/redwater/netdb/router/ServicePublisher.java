@@ -14,6 +14,7 @@ import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +62,23 @@ final class ServicePublisher {
     Optional<Failure> findRejection(ServiceRecord record) {
         RejectionReason reason =
                 RecordValidator.findPublishRejection(parameters, service, record, clock.getWallTimeMillis());
-        return reason != null && (clock.isVerified() || reason == RejectionReason.OVERSIZED)
-                ? Optional.of(new Failure.Rejected(reason.getDescription()))
+        if (reason != null && (clock.isVerified() || reason == RejectionReason.OVERSIZED)) {
+            return Optional.of(new Failure.Rejected(reason.getDescription()));
+        }
+        return reason != null && hostedRecord != null
+                ? Optional.of(new Failure.Unavailable(
+                        "nothing was changed, because by this router's unverified clock " + reason.getDescription()))
                 : Optional.empty();
+    }
+
+    /** Returns {@link Publisher#getVersionFloor}, or 0 if this publisher does not own the service. */
+    long getVersionFloor() {
+        return publisher == null ? 0 : publisher.getVersionFloor();
+    }
+
+    /** This publisher must own the service. */
+    Cancellable refreshVersionFloor(Runnable callback) {
+        return Objects.requireNonNull(publisher).refreshVersionFloor(callback);
     }
 
     Optional<Failure> acquireOwnership() {

@@ -28,18 +28,19 @@ final class CheckedPublishQueue {
     }
 
     /**
-     * Runs {@code starter} after a lookup, with its version, or with null if it failed and the publish must be {@link
-     * RecordSigner#signConditionalRecord conditional}. Unless that is allowed, {@code callback} gets the lookup's failure.
+     * Runs {@code starter} after a lookup, with its version. It gets null if the lookup is slow and {@code mayStopWaiting} holds, or if
+     * the lookup fails and {@code mayIgnoreFailure} holds. Otherwise {@code callback} gets the lookup's failure.
      */
-    void submitChecked(
-            BooleanSupplier conditionalAllowed,
+    Cancellable submitChecked(
+            BooleanSupplier mayStopWaiting,
+            BooleanSupplier mayIgnoreFailure,
             Consumer<RecordProbe.@Nullable Version> starter,
             Consumer<OperationResult> callback) {
         Call call = new Call(callback);
         call.check = probe.findNewestVersion(
                 version -> call.setStarter(() -> starter.accept(version)),
                 failure -> call.setStarter(() -> {
-                    if (conditionalAllowed.getAsBoolean()) {
+                    if (mayIgnoreFailure.getAsBoolean()) {
                         starter.accept(null);
                     } else {
                         // The last known record of a lookup has no meaning in the result of a publish.
@@ -52,15 +53,18 @@ final class CheckedPublishQueue {
         long lifetimeMillis = context.network().parameters().serviceLifetimeMillis();
         call.checkTimer = context.schedule(
                 Math.min(MAX_OPTIONAL_CHECK_MILLIS, lifetimeMillis / LIFETIME_PER_OPTIONAL_CHECK), () -> {
-                    if (conditionalAllowed.getAsBoolean()) {
+                    if (mayStopWaiting.getAsBoolean()) {
                         call.setStarter(() -> starter.accept(null));
                     }
                 });
+        return call;
     }
 
     /** Runs {@code starter} without a lookup, once the earlier calls have started. */
-    void submitUnchecked(Runnable starter) {
-        new Call(null).setStarter(starter);
+    Cancellable submitUnchecked(Runnable starter) {
+        Call call = new Call(null);
+        call.setStarter(starter);
+        return call;
     }
 
     /** Fails the calls that wait for a lookup, which could otherwise supersede a later publisher's record, and starts the rest. */
@@ -81,7 +85,7 @@ final class CheckedPublishQueue {
         }
     }
 
-    private final class Call {
+    private final class Call implements Cancellable {
         /** Null if the call needs no lookup. */
         private final @Nullable Consumer<OperationResult> closeCallback;
 
@@ -100,6 +104,14 @@ final class CheckedPublishQueue {
                 startReadyCalls();
                 // Cancelled last, so that the demand for the service's tunnels is never interrupted.
                 cancelCheck();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            if (calls.remove(this)) {
+                cancelCheck();
+                startReadyCalls();
             }
         }
 

@@ -31,26 +31,28 @@ final class HostCoordinator implements PublicationListener {
     private static final OperationResult READERS_WIDENED =
             new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
 
-    /** Publishes a record once, and passes the version that its lookup found, if any, to {@code checkListener}. */
+    /** Publishes a record once, subject to {@link #isReadRequired} and {@link #admitPublish}. */
     interface PublishAction {
-        void publishRecord(
-                ServiceRecord record,
-                ReaderPolicy policy,
-                Consumer<RecordProbe.Version> checkListener,
-                Consumer<OperationResult> callback);
+        void publishRecord(ServiceRecord record, ReaderPolicy policy, Consumer<OperationResult> callback);
     }
 
-    /** The parts of a {@link Publisher} that outlast each of its coordinators. */
+    /**
+     * The parts of a {@link Publisher} that outlast each of its coordinators.
+     *
+     * @param pendingPublishes those of this coordinator and of the ones that it has replaced
+     */
     record Parts(
             RecordSigner signer,
-            ReaderGuard readers,
+            Publish.Host host,
             Republisher republisher,
-            RecordProbe probe,
-            PublishAction publishAction) {}
+            PublishAction publishAction,
+            Cancellable pendingPublishes) {}
 
     private final ClientContext context;
     private final ReaderGuard readers;
     private final PublishAction publishAction;
+    private final Cancellable pendingPublishes;
+    private final SigningHistory history;
     private final RecordSigner signer;
     private final Republisher republisher;
     private final RecordProbe probe;
@@ -78,6 +80,12 @@ final class HostCoordinator implements PublicationListener {
     private boolean blockedByRestriction;
     private boolean stopped;
 
+    /** Whether the listener has had a result, or has been told that the standby waits. */
+    private boolean hasReported;
+
+    /** Whether this host has saved a record since it last yielded to another. */
+    private boolean active;
+
     HostCoordinator(
             ClientContext context,
             Parts parts,
@@ -87,9 +95,11 @@ final class HostCoordinator implements PublicationListener {
             PublicationListener listener) {
         this.context = context;
         signer = parts.signer();
-        readers = parts.readers();
+        readers = parts.host().readers();
+        history = parts.host().history();
+        pendingPublishes = parts.pendingPublishes();
         republisher = parts.republisher();
-        probe = parts.probe();
+        probe = parts.host().probe();
         publishAction = parts.publishAction();
         this.policy = policy;
         this.role = role;
@@ -104,6 +114,7 @@ final class HostCoordinator implements PublicationListener {
     void start(@Nullable HostCoordinator previous) {
         if (previous != null) {
             takeoverMillis = previous.takeoverMillis;
+            active = previous.active;
         }
         if (role == HostRole.PRIMARY || republisher.isRunning()) {
             startPublishing();
@@ -134,8 +145,13 @@ final class HostCoordinator implements PublicationListener {
 
     @Override
     public void handleResult(OperationResult result) {
-        cancelFirstResultTimer();
+        if (result.equals(Publish.CANCELLED) && (hasReported || !stopped)) {
+            // No caller waits for this result, or the cause of the cancellation is reported in its place.
+            return;
+        }
+        recordReport();
         if (result.getServedRecord() != null) {
+            active = true;
             policy = ReaderPolicy.KEEP_RESTRICTION;
             blockedByRestriction = false;
         }
@@ -183,13 +199,13 @@ final class HostCoordinator implements PublicationListener {
             handleResult(new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
             return;
         }
-        boolean superseded = signer.isSupersededBy(version.stamp());
-        long marginMillis = Math.max(MIN_TAKEOVER_MILLIS, (long) (version.lifetimeMillis() * takeoverFraction));
-        takeoverMillis = superseded ? version.lapseAtMillis() - marginMillis : Long.MAX_VALUE;
+        boolean superseded = isOtherHostsVersion(version);
+        takeoverMillis = superseded ? computeTakeoverMillis(version) : Long.MAX_VALUE;
         boolean waiting = superseded && getWallTimeMillis() < takeoverMillis;
         if (waiting) {
             // By the takeover, the permission could readmit a client that was removed after it was given.
             policy = ReaderPolicy.KEEP_RESTRICTION;
+            pendingPublishes.cancel();
         }
         blockedByRestriction =
                 policy == ReaderPolicy.KEEP_RESTRICTION && readers.isWidenedBy(record.authorizedClients());
@@ -203,7 +219,17 @@ final class HostCoordinator implements PublicationListener {
         scheduleStandbyCheck();
     }
 
-    /** A needless takeover costs one version, so a standby that cannot check assumes that the active host has stopped. */
+    /** A version that this host has signed but not saved may be higher, and must not hide the other host. */
+    private boolean isOtherHostsVersion(RecordProbe.Version version) {
+        return !signer.isBelowRange(version.stamp().version()) && !history.isOwnStamp(version.stamp());
+    }
+
+    private long computeTakeoverMillis(RecordProbe.Version version) {
+        return version.lapseAtMillis()
+                - Math.max(MIN_TAKEOVER_MILLIS, (long) (version.lifetimeMillis() * takeoverFraction));
+    }
+
+    /** From the takeover time on, the retries of a publish report the failure, and sign as soon as a lookup permits it. */
     private void handleFailedCheck(OperationResult failure) {
         missingResult = failure instanceof OperationResult.Busy ? failure : missingResult;
         if (getWallTimeMillis() >= takeoverMillis) {
@@ -212,10 +238,30 @@ final class HostCoordinator implements PublicationListener {
         scheduleCheck(Math.min(backoff.generateDelayMillis(), takeoverMillis - getWallTimeMillis()));
     }
 
+    /** A standby's conditional version could exceed that of a live primary, so that no replica would show that record. */
+    boolean isReadRequired() {
+        return role == HostRole.STANDBY;
+    }
+
+    /** Returns whether a publish may supersede {@code version}. If a standby's may not, that counts as one of its checks. */
+    boolean admitPublish(RecordProbe.Version version) {
+        if (role == HostRole.PRIMARY) {
+            handlePublishCheck(version);
+            return true;
+        }
+        if (!isOtherHostsVersion(version) || getWallTimeMillis() >= computeTakeoverMillis(version)) {
+            return true;
+        }
+        if (!stopped) {
+            check.cancel();
+            handleVersion(version);
+        }
+        return false;
+    }
+
     /** A primary's only check is the lookup that precedes each of its publishes. */
     private void handlePublishCheck(RecordProbe.Version version) {
-        if (role == HostRole.PRIMARY
-                && !stopped
+        if (!stopped
                 && signer.hasSigned()
                 && signer.isSupersededBy(version.stamp())
                 && signer.findVersionRejection(version.stamp().version()) == null
@@ -227,7 +273,8 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private void deferToOtherHost(RecordProbe.Version version) {
-        boolean wasPublishing = republisher.isRunning();
+        boolean wasPublishing = active && republisher.isRunning();
+        active = false;
         republisher.stop();
         RejectionReason reason = signer.findRejection(record, getWallTimeMillis());
         if (reason != null) {
@@ -235,8 +282,13 @@ final class HostCoordinator implements PublicationListener {
             handleResult(new OperationResult.Rejected(reason));
         } else if (version.stamp().version() != reportedVersion) {
             reportedVersion = version.stamp().version();
-            cancelFirstResultTimer();
+            boolean isFirstReport = !hasReported;
+            recordReport();
             listener.handleOtherHost(reportedVersion, version.lapseAtMillis(), wasPublishing);
+            if (wasPublishing && isFirstReport) {
+                // The caller of an update or a demotion needs a result, which being superseded is not.
+                listener.handleOtherHost(reportedVersion, version.lapseAtMillis(), false);
+            }
         }
     }
 
@@ -244,9 +296,7 @@ final class HostCoordinator implements PublicationListener {
         takeoverMillis = Long.MAX_VALUE;
         reportedVersion = 0;
         republisher.start(
-                () -> record,
-                (body, callback) -> publishAction.publishRecord(record, policy, this::handlePublishCheck, callback),
-                this);
+                () -> record, (body, callback) -> publishAction.publishRecord(record, policy, callback), this);
     }
 
     private void reportMissingResult() {
@@ -255,7 +305,8 @@ final class HostCoordinator implements PublicationListener {
         }
     }
 
-    private void cancelFirstResultTimer() {
+    private void recordReport() {
+        hasReported = true;
         if (firstResultTimer != null) {
             firstResultTimer.cancel();
             firstResultTimer = null;

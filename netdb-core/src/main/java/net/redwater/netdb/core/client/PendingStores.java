@@ -26,6 +26,16 @@ final class PendingStores {
                 .anyMatch(later -> progress == 0 || later.getProgress() > progress);
     }
 
+    /**
+     * Returns whether a lower version's first attempt is about to be answered. If {@code store} overtook it, the replicas would refuse
+     * that version, and in a steady stream of calls none would reach a quorum.
+     */
+    boolean isPredecessorInFlight(StoreOperation store) {
+        return findSiblings(store).stream()
+                .takeWhile(other -> !other.equals(store))
+                .anyMatch(StoreOperation::isAwaitingFirstResponse);
+    }
+
     /** Passes the stores of lower versions under the routing key of {@code store} to {@code action}, which may remove any. */
     void forEachPredecessor(StoreOperation store, Consumer<StoreOperation> action) {
         findSiblings(store).stream()

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.RecordHeader;
-import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Backoff;
@@ -19,7 +18,7 @@ final class PublishOperation implements StoreOperation.Listener {
     interface Draft {
         /** Returns why it must not supersede {@code newerRecord}, or null if it may. */
         @Nullable
-        RejectionReason findConflict(SignedRecord newerRecord);
+        OperationResult findConflict(SignedRecord newerRecord);
 
         /** Signs it above the record that was last passed to {@link #findConflict}. */
         SignedRecord signRecord();
@@ -40,6 +39,7 @@ final class PublishOperation implements StoreOperation.Listener {
     private SignedRecord record;
     private List<StoreOperation> stores = List.of();
     private final List<OperationResult> results = new ArrayList<>();
+    private boolean finished;
 
     PublishOperation(
             ClientContext context,
@@ -71,19 +71,27 @@ final class PublishOperation implements StoreOperation.Listener {
         previousStores.forEach(StoreOperation::cancel);
     }
 
-    @Override
-    public boolean isLatestPublish() {
+    /** Stops the stores and reports {@code result}, unless the operation has ended. */
+    void finish(OperationResult result) {
+        if (!finished) {
+            finished = true;
+            stores.forEach(StoreOperation::cancel);
+            callback.accept(result);
+        }
+    }
+
+    /** Returns whether the publisher has signed no later version than this operation's. */
+    boolean isLatestPublish() {
         return signer.isLatest(record);
     }
 
     @Override
     public boolean handleNewerRecord(SignedRecord newerRecord) {
-        RejectionReason reason = isLatestPublish() || signer.isSupersededBy(newerRecord.getStamp())
+        OperationResult failure = isLatestPublish() || signer.isSupersededBy(newerRecord.getStamp())
                 ? draft.findConflict(newerRecord)
                 : null;
-        if (reason != null) {
-            stores.forEach(StoreOperation::cancel);
-            callback.accept(new OperationResult.Rejected(reason));
+        if (failure != null) {
+            finish(failure);
             return true;
         }
         if (!isLatestPublish()) {
@@ -105,18 +113,19 @@ final class PublishOperation implements StoreOperation.Listener {
         return redatedRecord != null;
     }
 
-    /** The publish's result is the weakest among those of its stores. */
+    /** The publish's result is the weakest among those of its stores, and among equals that with the lowest version. */
     @Override
     public void handleResult(OperationResult result) {
         results.add(result);
         if (results.size() == stores.size()) {
-            OperationResult weakestResult =
-                    Collections.min(results, Comparator.comparingInt(PublishOperation::rankResult));
+            OperationResult weakestResult = Collections.min(
+                    results,
+                    Comparator.comparingInt(PublishOperation::rankResult)
+                            .thenComparingLong(PublishOperation::getServedVersion));
             if (weakestResult instanceof OperationResult.Saved) {
                 backoff.reset();
             }
-            callback.accept(
-                    weakestResult instanceof OperationResult.Saved ? checkFormerEpoch(weakestResult) : weakestResult);
+            finish(weakestResult instanceof OperationResult.Saved ? checkFormerEpoch(weakestResult) : weakestResult);
         }
     }
 
@@ -145,6 +154,11 @@ final class PublishOperation implements StoreOperation.Listener {
                         + " s into another epoch; it does not count as saved until the former time's records have expired",
                 null,
                 record);
+    }
+
+    private static long getServedVersion(OperationResult result) {
+        SignedRecord servedRecord = result.getServedRecord();
+        return servedRecord == null ? 0 : servedRecord.getHeader().version();
     }
 
     private static int rankResult(OperationResult result) {

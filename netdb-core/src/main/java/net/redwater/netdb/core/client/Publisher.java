@@ -1,18 +1,18 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import net.redwater.netdb.core.record.BodyCodec;
-import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordBody;
-import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -26,30 +26,39 @@ public final class Publisher {
     private static final long MAX_ATTEMPT_INTERVAL_MILLIS = 6400;
 
     private final ClientContext context;
-    private final Identity owner;
     private final RecordSigner signer;
     private final OperationTracker operations;
-    private final OperationGuard guard;
     private final UnaryOperator<PublishObserver> interceptor;
 
     /** Grows over the automatic retries of an outage. Each call of the application resets it, since that caller waits for a result. */
     private final Backoff backoff;
 
-    private final PendingStores pendingStores = new PendingStores();
+    private final Publish.Parts parts;
     private final Republisher republisher;
 
     /** Null for a router's own record. */
-    private final @Nullable Host host;
+    private final Publish.@Nullable Host host;
 
     private @Nullable HostCoordinator coordinator;
 
-    /** The authorized clients of the last record that was saved, or null. */
-    private @Nullable List<ClientPublicKey> savedClients;
+    /** A service's calls that have no result yet, by their sequence number. */
+    private final NavigableMap<Long, Publish> pendingCalls = new TreeMap<>();
 
-    private boolean hasSaved;
+    private long callCount;
+    private @Nullable Runnable idleCallback;
 
-    /** What a service's publisher needs in order to share the service with other hosts. */
-    private record Host(ReaderGuard readers, RecordProbe probe, CheckedPublishQueue queue) {}
+    /** A publish of a replaced coordinator obeys the role that the host has now. */
+    private final Publish.RoleCheck currentRoleCheck = new Publish.RoleCheck() {
+        @Override
+        public boolean isReadRequired() {
+            return Objects.requireNonNull(coordinator).isReadRequired();
+        }
+
+        @Override
+        public boolean admitPublish(RecordProbe.Version version) {
+            return Objects.requireNonNull(coordinator).admitPublish(version);
+        }
+    };
 
     Publisher(
             ClientContext context,
@@ -58,26 +67,35 @@ public final class Publisher {
             RestrictionMemory restrictionMemory,
             UnaryOperator<PublishObserver> interceptor) {
         this.context = context;
-        this.owner = owner;
         this.interceptor = interceptor;
         signer = new RecordSigner(context.environment(), context.network().parameters(), owner, versionMemory);
         operations = new OperationTracker(context);
-        guard = new OperationGuard(context);
         backoff = new Backoff(
                 context.environment().random(), INITIAL_ATTEMPT_INTERVAL_MILLIS, MAX_ATTEMPT_INTERVAL_MILLIS);
         republisher = new Republisher(context);
         if (owner instanceof ServiceIdentity service) {
             RecordProbe probe = new RecordProbe(context, service, versionMemory, this::handleObservedRecord);
-            host = new Host(
+            host = new Publish.Host(
                     new ReaderGuard(context.environment().crypto(), service, restrictionMemory),
                     probe,
-                    new CheckedPublishQueue(context, probe));
+                    new CheckedPublishQueue(context, probe),
+                    new SigningHistory(signer.getLastStamp()));
         } else {
             host = null;
         }
+        parts = new Publish.Parts(
+                context,
+                owner,
+                signer,
+                operations,
+                new OperationGuard(context),
+                backoff,
+                new PendingStores(),
+                host,
+                this::handleObservedRecord);
     }
 
-    /** Publishes {@code body} once, without its expired entry points, whoever may read the current record. */
+    /** Publishes {@code body} once, without its expired entry points. Unlike a host's publish, it consults neither the current record nor a stored retirement. */
     public void publish(RecordBody body, Consumer<OperationResult> callback) {
         publish(body, new PublishObserver(callback));
     }
@@ -85,13 +103,13 @@ public final class Publisher {
     /** Also tells {@code observer} of each version that it signs. */
     public void publish(RecordBody body, PublishObserver observer) {
         backoff.reset();
-        new Publish(body, ReaderPolicy.WIDEN, observer).start();
+        startUncheckedCall(body, observer);
     }
 
-    /** Publishes a service's {@code record} once. Unless {@code policy} permits wider readers, it first looks the record up. */
+    /** Publishes a service's {@code record} once, after a lookup of the current one. */
     public void publishService(ServiceRecord record, ReaderPolicy policy, Consumer<OperationResult> callback) {
         backoff.reset();
-        publishService(record, policy, version -> {}, callback);
+        enqueueCall(record, policy, Publish.RoleCheck.NONE, callback);
     }
 
     /** Publishes now and before each expiry, retrying failures. It replaces an earlier call, so it also updates. */
@@ -99,21 +117,24 @@ public final class Publisher {
         stopCoordinator();
         backoff.reset();
         republisher.start(
-                bodySupplier,
-                (body, callback) -> new Publish(body, ReaderPolicy.WIDEN, new PublishObserver(callback)).start(),
-                listener);
+                bodySupplier, (body, callback) -> startUncheckedCall(body, new PublishObserver(callback)), listener);
     }
 
     /** Like {@link #keepAlive}, for a service that other hosts may publish too. {@code listener} learns of their records. */
     public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
         stopCoordinator();
         backoff.reset();
-        Host current = Objects.requireNonNull(host);
+        Publish.Host current = Objects.requireNonNull(host);
         HostCoordinator previous = coordinator;
         coordinator = new HostCoordinator(
                 context,
                 new HostCoordinator.Parts(
-                        signer, current.readers(), republisher, current.probe(), this::publishService),
+                        signer,
+                        current,
+                        republisher,
+                        (hostedRecord, hostedPolicy, callback) ->
+                                enqueueCall(hostedRecord, hostedPolicy, currentRoleCheck, callback),
+                        this::cancelHostedCalls),
                 role,
                 record,
                 policy,
@@ -127,7 +148,7 @@ public final class Publisher {
         republisher.stop();
         backoff.reset();
         if (host == null) {
-            new Publish(null, ReaderPolicy.WIDEN, new PublishObserver(callback)).start();
+            startUncheckedCall(null, new PublishObserver(callback));
             return;
         }
         // A delegation that is issued after the result must not be from the second that the withdrawal retires.
@@ -140,8 +161,7 @@ public final class Publisher {
                     : 0;
             context.schedule(Math.max(0, delayMillis), () -> callback.accept(result));
         };
-        host.queue()
-                .submitUnchecked(new Publish(null, ReaderPolicy.WIDEN, new PublishObserver(delayedCallback))::start);
+        enqueueCall(null, ReaderPolicy.WIDEN, Publish.RoleCheck.NONE, delayedCallback);
     }
 
     /** Returns whether the hosted record is not published because it would widen the service's readers. */
@@ -149,10 +169,49 @@ public final class Publisher {
         return coordinator != null && coordinator.isBlockedByRestriction();
     }
 
-    /** Stops republishing, and releases the tunnels once the publishes in progress have ended. */
-    public void close() {
+    /** Returns whether this router has seen a record that retires this delegated key, also before a restart. */
+    public boolean isRetired() {
+        return host != null && host.probe().isKeyRetired();
+    }
+
+    /** Returns the highest version that this key has signed or seen, also before a restart. A delegation that ends below it is retired. */
+    public long getVersionFloor() {
+        return Math.max(
+                signer.getPreviousVersion(), host == null ? 0 : host.probe().getVersionFloor());
+    }
+
+    /** Looks the service's record up, so that {@link #getVersionFloor} is current. {@code callback} also runs after a failure. */
+    public Cancellable refreshVersionFloor(Runnable callback) {
+        return Objects.requireNonNull(host)
+                .probe()
+                .findNewestVersion(version -> callback.run(), failure -> callback.run());
+    }
+
+    /** Stops republishing, and cancels the publishes of {@link #hostService}. Single publishes and withdrawals continue. */
+    public void stopHosting() {
         stopCoordinator();
         republisher.stop();
+        cancelHostedCalls();
+    }
+
+    /** Runs {@code callback} in a later task, once the service's calls have ended. It replaces an earlier callback. */
+    public Cancellable runWhenIdle(Runnable callback) {
+        idleCallback = callback;
+        scheduleIdleCheck();
+        return () -> idleCallback = null;
+    }
+
+    /** Closes this publisher so that none of its calls supersedes one of {@code successor}, which has another key of the service. */
+    public void handOverTo(Publisher successor) {
+        stopHosting();
+        copyCallsLatestFirst().forEach(Publish::stopSigning);
+        successor.signer.continueAfter(signer);
+        close();
+    }
+
+    /** Stops hosting, and releases the tunnels once the publishes in progress have ended. */
+    public void close() {
+        stopHosting();
         if (host != null) {
             host.queue().close();
         }
@@ -165,164 +224,51 @@ public final class Publisher {
         }
     }
 
-    private void publishService(
-            ServiceRecord record,
-            ReaderPolicy policy,
-            Consumer<RecordProbe.Version> checkListener,
-            Consumer<OperationResult> callback) {
-        CheckedPublishQueue queue = Objects.requireNonNull(host).queue();
-        Publish publish = new Publish(record, policy, new PublishObserver(callback));
-        if (policy == ReaderPolicy.WIDEN) {
-            queue.submitUnchecked(publish::start);
-            return;
-        }
-        queue.submitChecked(
-                () -> isConditionalAllowed(record.authorizedClients()),
-                version -> {
-                    if (version != null) {
-                        checkListener.accept(version);
-                    }
-                    publish.conditional = version == null;
-                    publish.start();
-                },
-                callback);
+    private void cancelHostedCalls() {
+        copyCallsLatestFirst().stream().filter(Publish::isHosted).forEach(Publish::cancel);
     }
 
-    /** A change of readers must not be conditional, because another host's conditional version could supersede it. */
-    private boolean isConditionalAllowed(@Nullable List<ClientPublicKey> clients) {
-        return signer.canSignConditionally() && (!hasSaved || Objects.equals(clients, savedClients));
+    /** In this order, the end of a call starts none that waits for it and is about to be ended too. */
+    private List<Publish> copyCallsLatestFirst() {
+        return new ArrayList<>(pendingCalls.descendingMap().values());
+    }
+
+    private void startUncheckedCall(@Nullable RecordBody body, PublishObserver observer) {
+        new Publish(parts, body, ReaderPolicy.WIDEN, interceptor.apply(observer)).start();
+    }
+
+    private void enqueueCall(
+            @Nullable ServiceRecord record,
+            ReaderPolicy policy,
+            Publish.RoleCheck roleCheck,
+            Consumer<OperationResult> callback) {
+        long sequenceNumber = callCount++;
+        Publish publish = new Publish(parts, record, policy, new PublishObserver(result -> {
+            pendingCalls.remove(sequenceNumber);
+            scheduleIdleCheck();
+            callback.accept(result);
+        }));
+        pendingCalls.put(sequenceNumber, publish);
+        publish.enqueue(roleCheck);
+    }
+
+    private void scheduleIdleCheck() {
+        if (idleCallback != null) {
+            context.schedule(0, () -> {
+                Runnable callback = idleCallback;
+                if (callback != null && pendingCalls.isEmpty()) {
+                    idleCallback = null;
+                    callback.run();
+                }
+            });
+        }
     }
 
     private void handleObservedRecord(SignedRecord record) {
         signer.handleObservedRecord(record);
         if (host != null) {
             host.readers().handleObservedRecord(record);
-        }
-    }
-
-    /** One call's body, from the call to its last signature. */
-    private final class Publish implements PublishOperation.Draft {
-        /** Null for a withdrawal. */
-        private final @Nullable RecordBody body;
-
-        private final @Nullable List<ClientPublicKey> clients;
-        private final ReaderPolicy policy;
-        private final PublishObserver observer;
-
-        /** In running time. The timeout includes the lookup and every wait. */
-        private final long callMillis = context.getCallStartMillis();
-
-        private boolean conditional;
-        private byte[] encodedBody = new byte[0];
-
-        Publish(@Nullable RecordBody body, ReaderPolicy policy, PublishObserver observer) {
-            this.body = body;
-            this.policy = policy;
-            this.observer = interceptor.apply(observer);
-            clients = body instanceof ServiceRecord record ? record.authorizedClients() : null;
-        }
-
-        void start() {
-            operations.startCall(observer.callback(), trackedCallback -> {
-                guard.runPublish(callMillis, this::startOperation, trackedCallback);
-                return Cancellable.NONE;
-            });
-        }
-
-        @Override
-        public @Nullable RejectionReason findConflict(SignedRecord newerRecord) {
-            handleObservedRecord(newerRecord);
-            RejectionReason reason =
-                    signer.findVersionRejection(newerRecord.getHeader().version());
-            return reason == null ? findReaderRejection() : reason;
-        }
-
-        @Override
-        public SignedRecord signRecord() {
-            return recordSignature(signer.signRecord(encodedBody, changesReaders()));
-        }
-
-        @Override
-        public @Nullable SignedRecord redateRecord(SignedRecord record) {
-            SignedRecord redatedRecord = findReaderRejection() == null ? signer.redateRecord(record) : null;
-            return redatedRecord == null ? null : recordSignature(redatedRecord);
-        }
-
-        private void startOperation(Consumer<OperationResult> guardedCallback) {
-            long nowMillis = context.environment().clock().getWallTimeMillis();
-            OperationResult failure = findFailure(nowMillis);
-            if (failure != null) {
-                context.schedule(0, () -> guardedCallback.accept(failure));
-                return;
-            }
-            if (body != null) {
-                encodedBody = BodyCodec.encode(
-                        context.environment(), owner, Objects.requireNonNull(body.findLivePart(nowMillis)));
-            }
-            SignedRecord record = recordSignature(
-                    conditional
-                            ? signer.signConditionalRecord(encodedBody)
-                            : signer.signRecord(encodedBody, changesReaders()));
-            Consumer<OperationResult> resultCallback = result -> {
-                handleResult(result);
-                guardedCallback.accept(result);
-            };
-            long deadlineMillis = context.getMonotonicMillis() + getRemainingMillis();
-            new PublishOperation(context, signer, this, backoff, pendingStores, record, deadlineMillis, resultCallback)
-                    .start();
-        }
-
-        private long getRemainingMillis() {
-            return callMillis
-                    + AttemptScheduler.OPERATION_TIMEOUT_MILLIS
-                    - context.environment().clock().getRunningMillis();
-        }
-
-        private @Nullable OperationResult findFailure(long nowMillis) {
-            RejectionReason reason = signer.findRejection(body, nowMillis);
-            reason = reason == null ? findReaderRejection() : reason;
-            if (reason != null) {
-                return new OperationResult.Rejected(reason);
-            }
-            if (getRemainingMillis() <= 0) {
-                return context.admission().isOverloaded()
-                        ? OperationResult.Busy.DEFAULT
-                        : new OperationResult.Unavailable(
-                                "the lookup of the service's current readers took the whole timeout");
-            }
-            return conditional && !isConditionalAllowed(clients)
-                    ? new OperationResult.Unavailable("the service's current readers could not be looked up")
-                    : null;
-        }
-
-        private @Nullable RejectionReason findReaderRejection() {
-            return policy == ReaderPolicy.KEEP_RESTRICTION
-                            && Objects.requireNonNull(host).readers().isWidenedBy(clients)
-                    ? RejectionReason.READERS_WIDENED
-                    : null;
-        }
-
-        private boolean changesReaders() {
-            return clients != null && !clients.equals(savedClients);
-        }
-
-        private SignedRecord recordSignature(SignedRecord record) {
-            observer.signatureListener().accept(record);
-            if (host != null && body != null) {
-                host.readers().handleSignedRecord(record);
-            }
-            return record;
-        }
-
-        private void handleResult(OperationResult result) {
-            if (conditional && result instanceof OperationResult.Saved saved) {
-                // A save intersects every earlier one, so no replica has shown a missed change of readers.
-                signer.handleObservedRecord(saved.record());
-            }
-            if (result.getServedRecord() != null) {
-                savedClients = clients;
-                hasSaved = true;
-            }
+            host.history().recordObservation(record.getStamp());
         }
     }
 }

@@ -2,7 +2,10 @@ package net.redwater.netdb.core.client;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.BodyCodec;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -10,6 +13,8 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up a service's record for one of its hosts, through the service's own tunnels. */
@@ -18,6 +23,8 @@ final class RecordProbe {
     private final DirectoryClient client;
     private final LookupTarget target;
     private final VersionMemory.Slot versionSlot;
+    private final @Nullable Delegation delegation;
+    private @Nullable SignedRecord lastReadRecord;
 
     /**
      * The newest version, which may be a withdrawal or have expired, or {@link VersionStamp#NONE}.
@@ -35,9 +42,47 @@ final class RecordProbe {
         this.context = context;
         CryptoSuite crypto = context.environment().crypto();
         byte[] identitySecret = crypto.deriveKey(service.seed(), "netdb observed versions");
-        client = new DirectoryClient(context, versionMemory, identitySecret, recordObserver);
+        client = new DirectoryClient(context, versionMemory, identitySecret, record -> {
+            lastReadRecord = record;
+            recordObserver.accept(record);
+        });
         target = service.deriveHostTarget(crypto);
         versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
+        delegation = service.delegation();
+    }
+
+    long getVersionFloor() {
+        return versionSlot.getVersionFloor();
+    }
+
+    /** Returns whether this host has ever seen a version above the range of its delegated key. */
+    boolean isKeyRetired() {
+        return delegation != null && getVersionFloor() > delegation.getMaxVersion();
+    }
+
+    /** Stores {@code record}, which retires this host's key, as if a lookup had found it. */
+    void saveRetirement(SignedRecord record) {
+        if (!isKeyRetired()) {
+            versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
+        }
+    }
+
+    /** Returns the version that a lookup has last read, also if it then failed to save it or to decide its expiry. */
+    @Nullable
+    Version findLastReadVersion() {
+        return lastReadRecord == null ? null : describeRecord(lastReadRecord);
+    }
+
+    /** Returns the version of an authentic {@code record}. */
+    Version describeRecord(SignedRecord record) {
+        if (record.isWithdrawal()) {
+            return new Version(record.getStamp(), 0, 0);
+        }
+        try {
+            return createVersion(record, BodyCodec.decode(context.environment().crypto(), target, record));
+        } catch (MalformedMessageException exception) {
+            return createVersion(record, null);
+        }
     }
 
     Cancellable findNewestVersion(Consumer<Version> callback, Consumer<OperationResult> failureCallback) {
@@ -51,15 +96,21 @@ final class RecordProbe {
         });
     }
 
+    /** {@code body} is null if this host cannot read it. */
+    private static Version createVersion(SignedRecord record, @Nullable RecordBody body) {
+        RecordHeader header = record.getHeader();
+        long lapseAtMillis = body instanceof ServiceRecord service
+                ? service.entryPoints().stream()
+                        .mapToLong(entryPoint -> Math.min(entryPoint.expiresAtMillis(), header.expiresAtMillis()))
+                        .max()
+                        .orElse(header.expiresAtMillis())
+                : header.expiresAtMillis();
+        return new Version(record.getStamp(), lapseAtMillis, lapseAtMillis - header.publishTimeMillis());
+    }
+
     private @Nullable Version toVersion(OperationResult result) {
         if (result instanceof OperationResult.Found found) {
-            RecordHeader header = found.record().getHeader();
-            long lapseAtMillis = ((ServiceRecord) found.body())
-                    .entryPoints().stream()
-                            .mapToLong(entryPoint -> Math.min(entryPoint.expiresAtMillis(), header.expiresAtMillis()))
-                            .max()
-                            .orElse(header.expiresAtMillis());
-            return new Version(found.record().getStamp(), lapseAtMillis, lapseAtMillis - header.publishTimeMillis());
+            return createVersion(found.record(), found.body());
         }
         // A lookup saves the newest version before it ends (R2), also one that it does not return.
         VersionMemory.SeenVersion seen = versionSlot.getHighestVersion();

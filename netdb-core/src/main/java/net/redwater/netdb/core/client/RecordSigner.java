@@ -7,6 +7,7 @@ import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -37,8 +38,20 @@ final class RecordSigner {
     /** The highest version that the replicas have shown, or saved, or that was signed after a lookup; 0 if none. */
     private long knownVersion;
 
+    /** Every change of readers that this signer has missed exceeds this version by more than the conditional ones. */
+    private long conditionalBaseVersion;
+
+    /** The wall time until which that holds. After a lapse, other hosts may continue with lower versions (R2). */
+    private long conditionalExpiryMillis;
+
+    /** The last version that another key of the service signed on this router, if this key can exceed it. */
+    private long predecessorVersion;
+
     /** The highest version that the delegation of any observed record permits. */
     private long observedDelegationEnd;
+
+    /** The earliest running time at which that delegation is known to have existed. */
+    private long observedDelegationMillis = Long.MIN_VALUE;
 
     /** The expiry of the newest record that the replicas have shown or saved. */
     private long observedExpiryMillis;
@@ -66,11 +79,40 @@ final class RecordSigner {
     /** Makes later versions exceed that of {@code record}, which the replicas have shown or saved. */
     void handleObservedRecord(SignedRecord record) {
         Delegation delegation = record.getHeader().delegation();
-        observedDelegationEnd = Math.max(observedDelegationEnd, delegation == null ? 0 : delegation.getMaxVersion());
+        if (delegation != null && delegation.getMaxVersion() > observedDelegationEnd) {
+            observedDelegationEnd = delegation.getMaxVersion();
+            // The master key's clock may be ahead, so a record can precede the issue time of its delegation.
+            long ageMillis = environment.clock().getPublishTimeMillis()
+                    - Math.min(
+                            delegation.getIssuedAtMillis(), record.getHeader().publishTimeMillis());
+            observedDelegationMillis = environment.clock().getRunningMillis() - Math.max(0, ageMillis);
+        }
         if (record.getHeader().version() >= knownVersion) {
             observedExpiryMillis = record.getHeader().expiresAtMillis();
         }
         knownVersion = Math.max(knownVersion, record.getHeader().version());
+        conditionalBaseVersion = record.getHeader().version();
+        conditionalExpiryMillis = record.getHeader().expiresAtMillis();
+    }
+
+    /** A change of readers that the lookup has missed is signed later, and so starts from the clock at least. */
+    void handleSuccessfulLookup() {
+        long nowMillis = getPublishTimeMillis();
+        if (getClockVersion(nowMillis) >= conditionalBaseVersion) {
+            conditionalBaseVersion = getClockVersion(nowMillis);
+            conditionalExpiryMillis = nowMillis + parameters.serviceLifetimeMillis();
+        }
+    }
+
+    /** Makes later versions exceed those of {@code predecessor}, which may still be on their way to the replicas. */
+    void continueAfter(RecordSigner predecessor) {
+        long version = Math.max(predecessor.highestVersion, predecessor.predecessorVersion);
+        predecessorVersion = version < maxVersion ? version : 0;
+    }
+
+    /** Returns whether this master key has observed a delegation that was issued after {@code runningMillis}. */
+    boolean hasObservedDelegationAfter(long runningMillis) {
+        return owner.delegation() == null && observedDelegationMillis > runningMillis;
     }
 
     /**
@@ -80,27 +122,53 @@ final class RecordSigner {
      */
     SignedRecord signRecord(byte[] body, boolean changesReaders) {
         long nowMillis = getPublishTimeMillis();
-        Delegation delegation = owner.delegation();
-        long version = Math.max(
-                getPreviousVersion() + 1, delegation == null ? nowMillis : delegation.getClockVersion(nowMillis));
-        if (delegation == null && body.length == 0 && owner instanceof ServiceIdentity) {
+        long clockVersion = getClockVersion(nowMillis);
+        long version = changesReaders
+                ? Math.max(getPreviousVersion(), clockVersion) + MAX_CONDITIONAL_VERSION_COUNT + 1
+                : Math.max(getPreviousVersion() + 1, clockVersion);
+        knownVersion = Math.min(version, maxVersion);
+        return signVersion(body, knownVersion, choosePublishTimeMillis(nowMillis));
+    }
+
+    /** Signs an empty body. That of a master key retires the delegations that were issued until {@code callMillis}, in running time. */
+    SignedRecord signWithdrawal(long callMillis) {
+        long nowMillis = getPublishTimeMillis();
+        long version = Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis));
+        if (owner.delegation() == null && owner instanceof ServiceIdentity) {
             // Without the offset, which would also retire the delegations of the next 2 s.
-            long revokingVersion = Delegation.getRevokingVersion(nowMillis - clockOffsetMillis);
-            version = Math.max(version, Math.max(observedDelegationEnd + 1, revokingVersion));
+            long callTimeMillis =
+                    nowMillis - clockOffsetMillis - (environment.clock().getRunningMillis() - callMillis);
+            version = Math.max(
+                    version, Math.max(observedDelegationEnd + 1, Delegation.getRevokingVersion(callTimeMillis)));
         }
-        version = Math.min(version + (changesReaders ? MAX_CONDITIONAL_VERSION_COUNT : 0), maxVersion);
-        // A withdrawal is signed without a lookup.
-        knownVersion = body.length == 0 ? knownVersion : version;
-        return signVersion(body, version, choosePublishTimeMillis(nowMillis));
+        return signVersion(new byte[0], Math.min(version, maxVersion), choosePublishTimeMillis(nowMillis));
+    }
+
+    /** Returns the stamp that this key has last signed on this router, also before a restart. */
+    VersionStamp getLastStamp() {
+        return versionSlot.getHighestVersion().stamp();
+    }
+
+    /** Returns whether {@code version} precedes all of this key's, like those of an older delegation. */
+    boolean isBelowRange(long version) {
+        return version < minVersion;
     }
 
     boolean hasSigned() {
         return highestVersion > 0;
     }
 
+    /** After a suspend of the whole network, the replicas still hold the records that were live by the former time. */
     boolean canSignConditionally() {
-        return knownVersion >= minVersion
-                && getPreviousVersion() < Math.min(knownVersion + MAX_CONDITIONAL_VERSION_COUNT, maxVersion);
+        long advanceMillis =
+                environment.clock().getRecentAdjustmentMillis(parameters.getRetentionMillis(RecordType.SERVICE));
+        return isNextVersionNear(conditionalBaseVersion)
+                && environment.clock().getWallTimeMillis() - Math.max(0, advanceMillis) < conditionalExpiryMillis;
+    }
+
+    private boolean isNextVersionNear(long baseVersion) {
+        return baseVersion >= minVersion
+                && getPreviousVersion() < Math.min(baseVersion + MAX_CONDITIONAL_VERSION_COUNT, maxVersion);
     }
 
     /**
@@ -108,7 +176,7 @@ final class RecordSigner {
      * missed, so the replicas refuse it and show that record.
      */
     SignedRecord signConditionalRecord(byte[] body) {
-        assert canSignConditionally();
+        assert isNextVersionNear(conditionalBaseVersion);
         return signVersion(body, getPreviousVersion() + 1, choosePublishTimeMillis(getPublishTimeMillis()));
     }
 
@@ -121,15 +189,21 @@ final class RecordSigner {
         long nowMillis = getPublishTimeMillis();
         if (record.getHeader().publishTimeMillis() <= nowMillis
                 || record.getHeader().version() != getPreviousVersion()
-                || !canSignConditionally()) {
+                || !isNextVersionNear(knownVersion)) {
             return null;
         }
         observedExpiryMillis = 0;
         return signVersion(record.getBody(), getPreviousVersion() + 1, nowMillis);
     }
 
-    private long getPreviousVersion() {
-        return Math.max(Math.max(highestVersion, knownVersion), versionSlot.getVersionFloor());
+    long getPreviousVersion() {
+        return Math.max(
+                Math.max(highestVersion, knownVersion), Math.max(predecessorVersion, versionSlot.getVersionFloor()));
+    }
+
+    private long getClockVersion(long timeMillis) {
+        Delegation delegation = owner.delegation();
+        return delegation == null ? timeMillis : delegation.getClockVersion(timeMillis);
     }
 
     private long getPublishTimeMillis() {

@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -44,9 +43,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     /** The publish that this store is a part of. */
     interface Listener {
-        /** Returns whether the publisher has signed no later version than this store's. */
-        boolean isLatestPublish();
-
         /** Reports a newer version that another host, or a forgotten run of this one, published, or a later one of this publisher. Returns whether that has ended this store. */
         boolean handleNewerRecord(SignedRecord newerRecord);
 
@@ -71,6 +67,12 @@ final class StoreOperation implements AttemptScheduler.Operation {
     /** The strongest quorum that has existed at any time. Confirmations expire, but a save does not. */
     private WriteTally.Strength strength = WriteTally.Strength.NONE;
 
+    /** The record that this quorum holds: {@code record}, or that of a later store of the publisher. */
+    private SignedRecord storedRecord;
+
+    /** The monotonic time until which the first attempt's response is expected. */
+    private long firstResponseDueMillis = Long.MIN_VALUE;
+
     /** {@code backoff} spaces the attempts. It outlasts the store, so that a publisher's attempts get rarer in an outage. */
     StoreOperation(
             ClientContext context,
@@ -84,7 +86,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
         this.routingKey = routingKey;
         this.record = record;
         this.listener = listener;
-        tally = new WriteTally(context, routingKey, record, replies, listener::isLatestPublish);
+        tally = new WriteTally(context, routingKey, record, replies);
+        storedRecord = record;
         WorkBudget budget = context.workBudget();
         AttemptScheduler.Settings settings = new AttemptScheduler.Settings(
                 budget.isRenewalDue() ? AttemptQueue.Rank.RENEWAL : AttemptQueue.Rank.PUBLISH,
@@ -115,9 +118,14 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return context.lane().isCongested() ? responseCount : scheduler.getAttemptCount();
     }
 
+    boolean isAwaitingFirstResponse() {
+        return responseCount == 0 && context.getMonotonicMillis() < firstResponseDueMillis;
+    }
+
     @Override
     public boolean isRedundant() {
-        return pendingStores.isOvertaken(this);
+        return pendingStores.isOvertaken(this)
+                || (scheduler.getAttemptCount() == 0 && pendingStores.isPredecessorInFlight(this));
     }
 
     @Override
@@ -141,6 +149,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 || getGroups().senior().stream().anyMatch(replies::isBusy);
         boolean uploadToAll = responseCount > 0 && !refused;
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
+        getFanOutMillis(attempt)
+                .ifPresent(fanOutMillis ->
+                        firstResponseDueMillis = attempt.startMillis() + roundTripMillis + fanOutMillis);
         // On a slow path no confirmation is prompt, however early the last relay responds.
         long maxTimeoutMillis = context.admission().getPathDelayMillis() >= PathDelay.SIGNIFICANT_MILLIS
                 ? Request.MAX_TIMEOUT_MILLIS
@@ -207,7 +218,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 : isFutureDated && listener.handleFutureDate()) {
             return true;
         }
-        strength = Collections.max(List.of(strength, tally.getStrength()));
+        recordQuorum(tally.getStrength(), record);
+        // Their deadlines may come while this store waits for another tunnel.
+        pendingStores.forEachPredecessor(this, store -> store.recordQuorum(strength, storedRecord));
         // Weaker quorums wait for more tunnels, so that no hostile last relay can choose the replicas (R6).
         boolean sufficient = switch (strength) {
             case CONFIRMED_SAVE -> true;
@@ -218,11 +231,6 @@ final class StoreOperation implements AttemptScheduler.Operation {
         if (sufficient) {
             finish(createResult());
             return true;
-        }
-        if (createResult() instanceof OperationResult.Saved) {
-            // Their deadlines may come while this store waits for another tunnel.
-            pendingStores.forEachPredecessor(
-                    this, store -> store.strength = Collections.max(List.of(store.strength, strength)));
         }
         solveProofOfWork();
         long previousCount = maxConfirmationCount;
@@ -245,12 +253,19 @@ final class StoreOperation implements AttemptScheduler.Operation {
         finish(createResult());
     }
 
+    private void recordQuorum(WriteTally.Strength quorumStrength, SignedRecord quorumRecord) {
+        if (quorumStrength.compareTo(strength) > 0) {
+            strength = quorumStrength;
+            storedRecord = quorumRecord;
+        }
+    }
+
     private OperationResult createResult() {
         Optional<OperationResult> busyResult = tally.isClosestGroupBusy() ? findBusyResult() : Optional.empty();
         return switch (strength) {
-            case CONFIRMED_SAVE -> new OperationResult.Saved(record, true);
-            case CLOSEST_SAVE -> new OperationResult.Saved(record, false);
-            case SAVE -> busyResult.orElse(new OperationResult.Saved(record, false));
+            case CONFIRMED_SAVE -> new OperationResult.Saved(storedRecord, true);
+            case CLOSEST_SAVE -> new OperationResult.Saved(storedRecord, false);
+            case SAVE -> busyResult.orElse(new OperationResult.Saved(storedRecord, false));
             case SENIORS_ONLY -> busyResult.orElseGet(this::describeSeniorsOnly);
             case NONE ->
                 replies.findRejectedResult(getGroups().senior())
@@ -264,7 +279,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private OperationResult describeSeniorsOnly() {
         return scheduler.describeTimeout() instanceof OperationResult.Busy busy
                 ? busy
-                : OperationResult.Unavailable.ofHeldBySeniors(record);
+                : OperationResult.Unavailable.ofHeldBySeniors(storedRecord);
     }
 
     private Optional<OperationResult> findBusyResult() {
@@ -307,9 +322,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     private void finish(OperationResult result) {
-        if (result instanceof OperationResult.Saved saved) {
+        if (result instanceof OperationResult.Saved) {
             pendingStores.forEachPredecessor(
-                    this, store -> store.finish(new OperationResult.Saved(store.record, saved.confirmed())));
+                    this,
+                    store -> store.finish(store.strength.compareTo(strength) > 0 ? store.createResult() : result));
         }
         cancel();
         context.workBudget().recordResult(routingKey, result);

@@ -2,7 +2,6 @@ package net.redwater.netdb.core.client;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -39,23 +38,12 @@ final class WriteTally {
     private final RoutingKey routingKey;
     private final SignedRecord record;
     private final ReplicaReplies replies;
-    private final BooleanSupplier latestPublish;
-    /** The highest version that a replica has shown, or {@code record}. */
-    private SignedRecord provenRecord;
 
-    /** {@code latestPublish} tells whether the publisher has signed no later version than {@code record}. */
-    WriteTally(
-            ClientContext context,
-            RoutingKey routingKey,
-            SignedRecord record,
-            ReplicaReplies replies,
-            BooleanSupplier latestPublish) {
+    WriteTally(ClientContext context, RoutingKey routingKey, SignedRecord record, ReplicaReplies replies) {
         this.context = context;
         this.routingKey = routingKey;
         this.record = record;
         this.replies = replies;
-        this.latestPublish = latestPublish;
-        provenRecord = record;
     }
 
     List<Quorum> getConfirmedQuorums() {
@@ -107,11 +95,9 @@ final class WriteTally {
                         <= StoreQuery.SLOW_ATTEMPT_MILLIS;
     }
 
+    /** A refusal never counts: most come without their record, which may be another host's or an expired one. */
     private boolean hasConfirmedPromptly(Contact replica) {
-        // A replica that holds this publisher's next version has made this one obsolete, which is as good. Only
-        // the record shows that it is not that of a newer delegation, nor an expired one, which readers do not find.
-        return (replies.findReply(replica) instanceof DirectoryReply.Stored
-                        || (claimsNewerVersion(replica) && isLiveRecordProven() && !latestPublish.getAsBoolean()))
+        return replies.findReply(replica) instanceof DirectoryReply.Stored
                 && context.getMonotonicMillis() - replies.getAttemptStartMillis(replica) <= StoreQuery.ATTEMPT_MILLIS;
     }
 
@@ -134,14 +120,7 @@ final class WriteTally {
                 replies.recordInvalidAttachment(reply.floodfill(), exception.getReason());
             }
         }
-        provenRecord = newest.getStamp().isNewerThan(provenRecord.getStamp()) ? newest : provenRecord;
         return newest.equals(record) ? null : newest;
-    }
-
-    private boolean isLiveRecordProven() {
-        return !provenRecord.equals(record)
-                && context.environment().clock().getWallTimeMillis()
-                        < provenRecord.getHeader().expiresAtMillis();
     }
 
     private List<Quorum> getClosestQuorums() {

@@ -8,6 +8,7 @@ import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.plan.RandomStream;
 import net.redwater.netdb.testbed.plan.RateSchedule;
@@ -152,10 +153,10 @@ final class ServiceAgent {
                         body,
                         (versionListener, callback) -> currentPublisher.publish(
                                 body,
-                                new PublishObserver(
+                                RouterRecorder.attributeSaveToOwnRecord(new PublishObserver(
                                         record -> versionListener.accept(
                                                 record.getHeader().version()),
-                                        callback.andThen(result -> handleResult(attemptNumber, result)))));
+                                        callback.andThen(result -> handleResult(attemptNumber, result))))));
     }
 
     private boolean isPublishingAt(long timeMicros) {

@@ -3,6 +3,8 @@ package net.redwater.netdb.testbed.history;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -88,7 +90,7 @@ public final class RouterRecorder implements NodeObserver {
             @Override
             public PublishObserver interceptOwnPublish(PublishObserver observer) {
                 OwnPublish publish = new OwnPublish();
-                return new PublishObserver(publish::handleSignature, publish::handleResult)
+                return attributeSaveToOwnRecord(new PublishObserver(publish::handleSignature, publish::handleResult))
                         .andThen(interceptors.interceptOwnPublish(observer));
             }
 
@@ -125,6 +127,24 @@ public final class RouterRecorder implements NodeObserver {
         publish.accept(
                 version -> recordVersion(operation, version),
                 anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result)));
+    }
+
+    /**
+     * A result may have the record of a later publish, whereas the history pairs each version with its body. So {@code observer} gets
+     * the publish's own last record as the served one: lookups must return that version or a newer one.
+     */
+    public static PublishObserver attributeSaveToOwnRecord(PublishObserver observer) {
+        AtomicReference<SignedRecord> ownRecord = new AtomicReference<>();
+        return new PublishObserver(observer.signatureListener().andThen(ownRecord::set), result -> {
+            OperationResult ownResult = result;
+            if (result instanceof OperationResult.Saved saved) {
+                ownResult = new OperationResult.Saved(Objects.requireNonNull(ownRecord.get()), saved.confirmed());
+            } else if (result instanceof OperationResult.Unavailable unavailable
+                    && unavailable.heldBySeniors() != null) {
+                ownResult = new OperationResult.Unavailable(unavailable.message(), null, ownRecord.get());
+            }
+            observer.callback().accept(ownResult);
+        });
     }
 
     public void recordSnapshot(Map<RoutingKey, SignedRecord> records) {

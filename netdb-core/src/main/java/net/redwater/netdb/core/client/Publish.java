@@ -1,0 +1,333 @@
+package net.redwater.netdb.core.client;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.record.BodyCodec;
+import net.redwater.netdb.core.record.ClientPublicKey;
+import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordBody;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.runtime.Backoff;
+import net.redwater.netdb.core.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/** One call of a {@link Publisher}, from its lookup to its result. It decides before each signature whether the call may still sign. */
+final class Publish implements PublishOperation.Draft {
+    static final OperationResult CANCELLED =
+            new OperationResult.Unavailable("the publication was closed, or has yielded to another host");
+
+    private static final OperationResult KEY_REPLACED =
+            new OperationResult.Unavailable("a later call on this router uses another key of the service");
+
+    private static final OperationResult READERS_UNKNOWN =
+            new OperationResult.Unavailable("the service's current readers could not be looked up");
+
+    private static final OperationResult DELEGATED_AGAIN = new OperationResult.Unavailable(
+            "a delegation that was issued after this withdrawal began has published; withdraw again to retire it too");
+
+    /** What a service's publisher needs in order to share the service with other hosts. */
+    record Host(ReaderGuard readers, RecordProbe probe, CheckedPublishQueue queue, SigningHistory history) {}
+
+    /** The parts of a {@link Publisher} that its calls share. {@code host} is null for a router's own record. */
+    record Parts(
+            ClientContext context,
+            Identity owner,
+            RecordSigner signer,
+            OperationTracker operations,
+            OperationGuard guard,
+            Backoff backoff,
+            PendingStores pendingStores,
+            @Nullable Host host,
+            Consumer<SignedRecord> recordObserver) {}
+
+    /** What the role of a host adds to the conditions of its publishes. */
+    interface RoleCheck {
+        RoleCheck NONE = new RoleCheck() {};
+
+        /** Returns whether the publish must not sign unless its lookup has read the replicas. */
+        default boolean isReadRequired() {
+            return false;
+        }
+
+        /** Returns whether the publish may supersede {@code version}, which its lookup or a replica has shown. */
+        default boolean admitPublish(RecordProbe.Version version) {
+            return true;
+        }
+    }
+
+    private final Parts parts;
+    private final ClientContext context;
+    private final RecordSigner signer;
+    private final @Nullable Host host;
+
+    /** Null for a withdrawal. */
+    private final @Nullable RecordBody body;
+
+    private final @Nullable List<ClientPublicKey> clients;
+    private final ReaderPolicy policy;
+    private final PublishObserver observer;
+
+    /** In running time. The timeout includes the lookup and every wait. */
+    private final long callMillis;
+
+    /** The running time at which the call reached the loop. Unlike {@code callMillis}, it is never before the caller's call. */
+    private final long arrivalMillis;
+
+    private RoleCheck roleCheck = RoleCheck.NONE;
+    private Cancellable queueEntry = Cancellable.NONE;
+    private @Nullable PublishOperation operation;
+    private byte[] encodedBody = new byte[0];
+
+    /** False if the call consults neither the network nor the disk before it signs. */
+    private boolean checked;
+
+    private boolean lookupFailed;
+
+    /** Whether the call may remove readers, and does not know yet which version its margin must start from. */
+    private boolean marginPending;
+
+    private long signedVersion;
+    private boolean signingStopped;
+    private boolean finished;
+
+    Publish(Parts parts, @Nullable RecordBody body, ReaderPolicy policy, PublishObserver observer) {
+        this.parts = parts;
+        context = parts.context();
+        signer = parts.signer();
+        host = parts.host();
+        this.body = body;
+        this.policy = policy;
+        this.observer = observer;
+        clients = body instanceof ServiceRecord record ? record.authorizedClients() : null;
+        callMillis = context.getCallStartMillis();
+        arrivalMillis = context.environment().clock().getRunningMillis();
+    }
+
+    /** Starts a service's call after its earlier ones and, unless it is a withdrawal, after a lookup. */
+    void enqueue(RoleCheck newRoleCheck) {
+        roleCheck = newRoleCheck;
+        checked = true;
+        CheckedPublishQueue queue = getHost().queue();
+        queueEntry = body == null
+                ? queue.submitUnchecked(this::start)
+                : queue.submitChecked(
+                        this::mayStopWaitingForLookup, this::mayIgnoreLookupFailure, this::handleLookup, this::finish);
+    }
+
+    void start() {
+        parts.operations().startCall(this::finish, trackedCallback -> {
+            parts.guard().runPublish(callMillis, this::startOperation, trackedCallback);
+            return Cancellable.NONE;
+        });
+    }
+
+    /** Ends the call now, so that it signs and sends nothing more. */
+    void cancel() {
+        signingStopped = true;
+        finish(CANCELLED);
+        if (operation != null) {
+            operation.finish(CANCELLED);
+        }
+    }
+
+    /** Lets only the version that is already signed continue. */
+    void stopSigning() {
+        signingStopped = true;
+        if (operation == null) {
+            finish(KEY_REPLACED);
+        }
+    }
+
+    boolean isHosted() {
+        return !roleCheck.equals(RoleCheck.NONE);
+    }
+
+    @Override
+    public @Nullable OperationResult findConflict(SignedRecord newerRecord) {
+        parts.recordObserver().accept(newerRecord);
+        RejectionReason reason =
+                signer.findVersionRejection(newerRecord.getHeader().version());
+        if (reason == RejectionReason.DELEGATION_SUPERSEDED && checked) {
+            getHost().probe().saveRetirement(newerRecord);
+        }
+        OperationResult failure = reason == null ? findSigningFailure() : new OperationResult.Rejected(reason);
+        return failure == null
+                        && isHosted()
+                        && !roleCheck.admitPublish(getHost().probe().describeRecord(newerRecord))
+                ? CANCELLED
+                : failure;
+    }
+
+    @Override
+    public SignedRecord signRecord() {
+        return recordSignature(
+                body == null
+                        ? signer.signWithdrawal(arrivalMillis)
+                        : signer.signRecord(encodedBody, mayRemoveReaders()));
+    }
+
+    @Override
+    public @Nullable SignedRecord redateRecord(SignedRecord record) {
+        boolean allowed = findSigningFailure() == null && (!isConditional() || signer.canSignConditionally());
+        SignedRecord redatedRecord = allowed ? signer.redateRecord(record) : null;
+        return redatedRecord == null ? null : recordSignature(redatedRecord);
+    }
+
+    private boolean mayStopWaitingForLookup() {
+        return !roleCheck.isReadRequired() && canSignWithoutLookup();
+    }
+
+    /** A lookup that fails long before its timeout has read the replicas. Only the disk or a disputed time withheld its result. */
+    private boolean mayIgnoreLookupFailure() {
+        return (!roleCheck.isReadRequired() || getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2)
+                && canSignWithoutLookup();
+    }
+
+    private boolean canSignWithoutLookup() {
+        return policy == ReaderPolicy.WIDEN || signer.canSignConditionally();
+    }
+
+    private boolean isConditional() {
+        return lookupFailed && policy == ReaderPolicy.KEEP_RESTRICTION;
+    }
+
+    private void handleLookup(RecordProbe.@Nullable Version version) {
+        lookupFailed = version == null;
+        if (!lookupFailed) {
+            signer.handleSuccessfulLookup();
+        }
+        RecordProbe.Version readVersion =
+                lookupFailed && roleCheck.isReadRequired() ? getHost().probe().findLastReadVersion() : version;
+        if (readVersion == null || roleCheck.admitPublish(readVersion)) {
+            start();
+        } else {
+            cancel();
+        }
+    }
+
+    private void startOperation(Consumer<OperationResult> guardedCallback) {
+        long nowMillis = context.environment().clock().getWallTimeMillis();
+        OperationResult failure = findFailure(nowMillis);
+        if (failure != null) {
+            context.schedule(0, () -> guardedCallback.accept(failure));
+            return;
+        }
+        if (body != null) {
+            encodedBody = BodyCodec.encode(
+                    context.environment(), parts.owner(), Objects.requireNonNull(body.findLivePart(nowMillis)));
+        }
+        marginPending = lookupFailed && (isConditional() ? mayRemoveReaders() : clients != null);
+        SignedRecord record =
+                isConditional() ? recordSignature(signer.signConditionalRecord(encodedBody)) : signRecord();
+        storeRecord(record, result -> {
+            if (marginPending && result.getServedRecord() != null) {
+                storeWithMargin(guardedCallback);
+            } else {
+                guardedCallback.accept(result);
+            }
+        });
+    }
+
+    /**
+     * Without a lookup, only the save of a version shows that it exceeds every earlier record. A second version then also
+     * exceeds the conditional versions of the hosts that know those.
+     */
+    private void storeWithMargin(Consumer<OperationResult> callback) {
+        if (Objects.requireNonNull(operation).isLatestPublish()
+                && getRemainingMillis() > 0
+                && findSigningFailure() == null) {
+            marginPending = false;
+            storeRecord(recordSignature(signer.signRecord(encodedBody, true)), callback);
+        } else {
+            callback.accept(READERS_UNKNOWN);
+        }
+    }
+
+    private void storeRecord(SignedRecord record, Consumer<OperationResult> callback) {
+        long deadlineMillis = context.getMonotonicMillis() + getRemainingMillis();
+        operation = new PublishOperation(
+                context, signer, this, parts.backoff(), parts.pendingStores(), record, deadlineMillis, result -> {
+                    handleResult(result);
+                    callback.accept(result);
+                });
+        operation.start();
+    }
+
+    private long getRemainingMillis() {
+        return callMillis
+                + AttemptScheduler.OPERATION_TIMEOUT_MILLIS
+                - context.environment().clock().getRunningMillis();
+    }
+
+    /** Returns why the call must not sign its first version, or null if it may. */
+    private @Nullable OperationResult findFailure(long nowMillis) {
+        RejectionReason reason = signer.findRejection(body, nowMillis);
+        OperationResult failure = reason == null ? findSigningFailure() : new OperationResult.Rejected(reason);
+        if (failure != null) {
+            return failure;
+        }
+        if (getRemainingMillis() <= 0) {
+            return context.admission().isOverloaded()
+                    ? OperationResult.Busy.DEFAULT
+                    : new OperationResult.Unavailable(
+                            "the lookup of the service's current readers took the whole timeout");
+        }
+        return lookupFailed && !canSignWithoutLookup() ? READERS_UNKNOWN : null;
+    }
+
+    /** Returns why the call must not sign any version now, or null if it may. */
+    private @Nullable OperationResult findSigningFailure() {
+        if (signingStopped) {
+            return KEY_REPLACED;
+        }
+        if (checked && getHost().probe().isKeyRetired()) {
+            return new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
+        }
+        if (policy == ReaderPolicy.KEEP_RESTRICTION && getHost().readers().isWidenedBy(clients)) {
+            return new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
+        }
+        return body == null && signer.hasObservedDelegationAfter(arrivalMillis) ? DELEGATED_AGAIN : null;
+    }
+
+    private boolean mayRemoveReaders() {
+        return host != null && host.history().mayRemoveReaders(clients);
+    }
+
+    private SignedRecord recordSignature(SignedRecord record) {
+        signedVersion = record.getHeader().version();
+        observer.signatureListener().accept(record);
+        if (host != null) {
+            host.history().recordSignature(record.getStamp(), clients);
+            if (body != null) {
+                host.readers().handleSignedRecord(record);
+            }
+        }
+        return record;
+    }
+
+    private void handleResult(OperationResult result) {
+        if (checked && result instanceof OperationResult.Saved saved) {
+            // A save intersects every earlier one, so no replica has shown a missed change of readers.
+            signer.handleObservedRecord(saved.record());
+        }
+        if (host != null && result.getServedRecord() != null && !marginPending) {
+            host.history().recordSave(signedVersion);
+        }
+    }
+
+    private void finish(OperationResult result) {
+        if (!finished) {
+            finished = true;
+            queueEntry.cancel();
+            observer.callback().accept(result);
+        }
+    }
+
+    private Host getHost() {
+        return Objects.requireNonNull(host);
+    }
+}

@@ -1,0 +1,66 @@
+package net.redwater.netdb.core.client;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import net.redwater.netdb.core.record.ClientPublicKey;
+import net.redwater.netdb.core.record.VersionStamp;
+import org.jspecify.annotations.Nullable;
+
+/** Tells one publisher's records from those of other hosts, and whether its next record may change the service's readers (R16). */
+final class SigningHistory {
+    /** As many as a publisher can have calls in progress. */
+    private static final int MAX_STAMP_COUNT = 4096;
+
+    private final NavigableSet<VersionStamp> ownStamps = new TreeSet<>();
+    private VersionStamp observedStamp = VersionStamp.NONE;
+
+    /** The authorized clients of the last signature. */
+    private @Nullable List<ClientPublicKey> signedClients;
+
+    /** From this version on, each signature had {@code signedClients}, and no other host's record was observed. */
+    private long firstUnchangedVersion = Long.MAX_VALUE;
+
+    private long savedVersion;
+
+    /** {@code previousStamp} is the last that an earlier publisher of the same key signed on this router. */
+    SigningHistory(VersionStamp previousStamp) {
+        ownStamps.add(previousStamp);
+    }
+
+    boolean isOwnStamp(VersionStamp stamp) {
+        return ownStamps.contains(stamp);
+    }
+
+    /** {@code clients} is null for a public record or a withdrawal. */
+    void recordSignature(VersionStamp stamp, @Nullable List<ClientPublicKey> clients) {
+        ownStamps.add(stamp);
+        if (ownStamps.size() > MAX_STAMP_COUNT) {
+            ownStamps.pollFirst();
+        }
+        firstUnchangedVersion = Objects.equals(clients, signedClients)
+                ? Math.min(firstUnchangedVersion, stamp.version())
+                : stamp.version();
+        signedClients = clients;
+    }
+
+    void recordObservation(VersionStamp stamp) {
+        if (!isOwnStamp(stamp)) {
+            firstUnchangedVersion = Long.MAX_VALUE;
+        } else if (stamp.isNewerThan(observedStamp)) {
+            // A lookup that is still saving its version may return the previously observed stamp, but no older one.
+            ownStamps.headSet(observedStamp).clear();
+            observedStamp = stamp;
+        }
+    }
+
+    void recordSave(long version) {
+        savedVersion = Math.max(savedVersion, version);
+    }
+
+    /** Returns false only for a public record, or if the newest known record is a saved one of this publisher with {@code clients}. */
+    boolean mayRemoveReaders(@Nullable List<ClientPublicKey> clients) {
+        return clients != null && !(clients.equals(signedClients) && savedVersion >= firstUnchangedVersion);
+    }
+}

@@ -1,0 +1,107 @@
+package net.redwater.netdb.core.directory;
+
+import static net.redwater.netdb.core.record.TestRecords.createBody;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A standby signs only while no other host keeps the record alive. */
+class StandbyTakeoverTest extends HostingTestBase {
+    private final ServiceIdentity key = delegateKey();
+    private final Host primary = new Host(key);
+    private final Host standby = new Host(key);
+
+    @ParameterizedTest(name = "stores succeed before lookups do: {0}")
+    @ValueSource(booleans = {false, true})
+    void standbyThatReconnectsAfterItsTakeoverTimeLeavesThePrimarysRecord(boolean storesSucceedFirst) {
+        // The margin of a restricted record keeps the versions ahead of the clock, so that renewals add only 1.
+        primary.hostService(createRestrictedBody(1, 0), HostRole.PRIMARY);
+        standby.hostService(createRestrictedBody(99, 0), HostRole.STANDBY);
+        standby.dropAllRequests();
+        fixture.advanceTime(LIFETIME_MILLIS + 200_000);
+        primary.hostService(createRestrictedBody(2, 0), HostRole.PRIMARY);
+
+        if (storesSucceedFirst) {
+            standby.deliverAllRequests();
+            standby.dropRequests(RequestType.LOOKUP);
+            fixture.advanceTime(60_000);
+        }
+        standby.deliverAllRequests();
+        fixture.advanceTime(60_000);
+
+        assertThat(findTunnelId()).isEqualTo(2);
+        assertThat(standby.results).hasOnlyElementsOfType(OperationResult.Unavailable.class);
+        assertThat(standby.standbyVersions).hasSize(2);
+    }
+
+    @Test
+    void demotedPrimaryWaitsForTheNewOne() {
+        standby.hostService(createBody(99), HostRole.PRIMARY);
+        primary.hostService(createBody(2), HostRole.PRIMARY);
+
+        standby.hostService(createBody(99), HostRole.STANDBY);
+
+        assertThat(findTunnelId()).isEqualTo(2);
+        assertThat(standby.results).hasSize(1);
+        assertThat(standby.standbyVersions).containsExactly(assertSaved(primary.results.get(0)));
+    }
+
+    @Test
+    void demotedPrimaryWithHigherUnsavedVersionsWaitsForTheNewOne() {
+        standby.dropRequests(RequestType.STORE);
+        for (int count = 0; count < 5; count++) {
+            standby.hostService(createBody(99), HostRole.PRIMARY);
+        }
+        primary.hostService(createBody(2), HostRole.PRIMARY);
+
+        standby.hostService(createBody(99), HostRole.STANDBY);
+        standby.deliverAllRequests();
+        fixture.advanceTime(100_000);
+
+        assertThat(findTunnelId()).isEqualTo(2);
+    }
+
+    @Test
+    void standbyDoesNotSignAboveAPrimaryThatReturnsDuringTheTakeover() {
+        standby.dropRequests(RequestType.STORE);
+        standby.hostService(createBody(99), HostRole.STANDBY);
+        primary.hostService(createBody(1), HostRole.PRIMARY);
+        primary.hostService(createBody(2), HostRole.PRIMARY);
+
+        standby.deliverAllRequests();
+        fixture.advanceTime(10_000);
+
+        assertThat(findTunnelId()).isEqualTo(2);
+        assertThat(standby.results).isEmpty();
+        assertThat(standby.standbyVersions).hasSize(1);
+    }
+
+    @Test
+    void standbyWithAFullDiskTakesOverOnlyAfterItsPrimaryStops() {
+        primary.hostService(createBody(1), HostRole.PRIMARY);
+        standby.hostService(createBody(99), HostRole.STANDBY);
+        standby.router.host.getStorage().setFailing(true);
+
+        fixture.advanceTime(LIFETIME_MILLIS + 100_000);
+        assertThat(findTunnelId()).isEqualTo(1);
+
+        primary.router.host.crashProcess();
+        fixture.advanceTime(LIFETIME_MILLIS);
+        assertThat(findTunnelId()).isEqualTo(99);
+    }
+
+    @Test
+    void activeStandbyPublishesItsUpdates() {
+        standby.hostService(createBody(98), HostRole.STANDBY);
+        standby.hostService(createBody(99), HostRole.STANDBY);
+
+        assertThat(standby.results).hasSize(2).hasOnlyElementsOfType(OperationResult.Saved.class);
+        assertThat(findTunnelId()).isEqualTo(99);
+    }
+}

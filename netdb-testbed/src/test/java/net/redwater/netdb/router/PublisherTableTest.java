@@ -1,0 +1,138 @@
+package net.redwater.netdb.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Scheduler;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.router.monitoring.OperationMetrics;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Successive owners of one service on one router. It is in this module because it needs the simulator's virtual time. */
+class PublisherTableTest {
+    private static final int HOST_INDEX = 20;
+
+    private Scheduler hostScheduler;
+    private boolean droppingStores;
+    private final SimulatedNetwork network = SimulatedNetwork.builder()
+            .customizer(new NodeCustomizer() {
+                @Override
+                public Interceptors createInterceptors(int routerIndex, Environment environment) {
+                    if (routerIndex == HOST_INDEX) {
+                        hostScheduler = environment.scheduler();
+                    }
+                    return new Interceptors() {
+                        @Override
+                        public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                            return request -> {
+                                if (type != RequestType.STORE || !droppingStores) {
+                                    handler.handleRequest(request);
+                                }
+                            };
+                        }
+                    };
+                }
+            })
+            .start();
+    private final SimulatedRouter host = network.getRouter(HOST_INDEX);
+    private PublisherTable table = createTable();
+    private final ServiceIdentity master = network.createService();
+    private final ServiceRecord record = network.createRecord();
+    private final List<PublishResult> results = new ArrayList<>();
+
+    @Test
+    void callsThatAwaitAVerifiedClockAreSignedInOrder() {
+        network.partitionRouters(List.of(host));
+        host.start();
+        table = createTable();
+        List<ServiceIdentity> services =
+                Stream.generate(network::createService).limit(8).toList();
+        for (ServiceIdentity service : services) {
+            ServicePublisher first = createPublisher(service);
+            first.withdraw(result -> {});
+            first.close();
+            network.advanceTime(53);
+            createPublisher(service).keepAlive(record, HostRole.PRIMARY, ReaderPolicy.WIDEN, results::add);
+        }
+
+        network.removePartitions();
+        network.advanceTime(15_000);
+
+        assertThat(results).hasSize(8).hasOnlyElementsOfType(PublishResult.Saved.class);
+        assertThat(services)
+                .map(service -> network.getRouter(22).lookup(service.address()))
+                .hasOnlyElementsOfType(OperationResult.Found.class);
+    }
+
+    @ParameterizedTest(name = "the withdrawal has a delegated key: {0}")
+    @ValueSource(booleans = {false, true})
+    void delayedWithdrawalDoesNotSupersedeTheNextPublication(boolean delegated) {
+        Instant now = Instant.ofEpochMilli(network.getTimeMillis());
+        ServicePublisher first = createPublisher(
+                delegated ? master.delegate(network.getCrypto(), now, now.plusSeconds(86_400)) : master);
+        droppingStores = true;
+        first.withdraw(result -> {});
+        first.close();
+        network.advanceTime(3500);
+
+        droppingStores = false;
+        createPublisher(master).keepAlive(record, HostRole.PRIMARY, ReaderPolicy.WIDEN, results::add);
+        network.advanceTime(15_000);
+
+        assertThat(results).singleElement().isInstanceOf(PublishResult.Saved.class);
+        assertThat(lookupService()).isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void withdrawalOfAnEndedPublicationSignsAboveAnotherHostsRecordWithoutCountingAsAService() {
+        SimulatedRouter otherHost = network.getRouter(21);
+        Instant issuedAt = Instant.ofEpochMilli(network.getTimeMillis() + 30_000);
+        assertThat(otherHost.publish(
+                        master.delegate(network.getCrypto(), issuedAt, issuedAt.plusSeconds(86_400)), record))
+                .isInstanceOf(OperationResult.Saved.class);
+        network.advanceTime(3000);
+        ServicePublisher publisher = createPublisher(master);
+
+        publisher.withdraw(results::add);
+        publisher.close();
+
+        assertThat(table.countServices()).isZero();
+        network.advanceTime(10_000);
+        assertThat(results).singleElement().isInstanceOf(PublishResult.Saved.class);
+        assertThat(lookupService()).isInstanceOf(OperationResult.NotFound.class);
+    }
+
+    private PublisherTable createTable() {
+        return new PublisherTable(host.getNode()::createPublisher, hostScheduler);
+    }
+
+    private OperationResult lookupService() {
+        return network.getRouter(22).lookup(master.address());
+    }
+
+    private ServicePublisher createPublisher(ServiceIdentity key) {
+        return new ServicePublisher(
+                table,
+                host.getNode().getClock(),
+                network.getDefinition().parameters(),
+                new OperationMetrics(),
+                key,
+                PublicationObserver.NONE);
+    }
+}
