@@ -1,13 +1,13 @@
 package net.redwater.netdb.router;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,16 +17,16 @@ import net.redwater.netdb.core.runtime.Cancellable;
 final class CallDispatcher {
     static final int MAX_PENDING_CALL_COUNT = 16_384;
 
-    private static final int CALLBACK_THREAD_COUNT = 8;
     private static final Failure CLOSED = new Failure.Unavailable("the router is closed");
     private static final Failure OVERLOADED =
             new Failure.Busy(Duration.ofSeconds(1), "the router has " + MAX_PENDING_CALL_COUNT + " calls in progress");
 
     private final Executor loop;
 
-    /** Starts threads on demand, and adds one while a callback joins another future, so that cannot deadlock. */
-    private final ForkJoinPool callbackPool =
-            new ForkJoinPool(CALLBACK_THREAD_COUNT, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    private final CallbackPool callbackPool = new CallbackPool(new DefaultThreadFactory("netdb-callback", true));
+
+    /** Bounds the loop's queue. A call holds a permit until the loop has taken it, even if it is cancelled before that. */
+    private final Semaphore queuePermits = new Semaphore(MAX_PENDING_CALL_COUNT);
 
     private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -41,23 +41,26 @@ final class CallDispatcher {
      * @param failureMapper gives the result if the router is closed or overloaded
      */
     <T> CompletableFuture<T> submitOperation(Consumer<Consumer<T>> operation, Function<Failure, T> failureMapper) {
-        return submitCancellable(
+        return submitCall(
                 callback -> {
                     operation.accept(callback);
                     return Cancellable.NONE;
                 },
-                failureMapper);
+                new Call<>(failureMapper, false));
     }
 
     /** Like {@link #submitOperation}, and cancels the operation if the caller cancels the future or completes it itself. */
     <T> CompletableFuture<T> submitCancellable(
             Function<Consumer<T>, Cancellable> operation, Function<Failure, T> failureMapper) {
-        Call<T> call = new Call<>(failureMapper);
+        return submitCall(operation, new Call<>(failureMapper, true));
+    }
+
+    private <T> CompletableFuture<T> submitCall(Function<Consumer<T>, Cancellable> operation, Call<T> call) {
         // Registered before the flag is read, so that either this method or close() sees the call.
         pendingCalls.add(call);
         if (closed) {
             call.fail(CLOSED);
-        } else if (pendingCalls.size() > MAX_PENDING_CALL_COUNT) {
+        } else if (pendingCalls.size() > MAX_PENDING_CALL_COUNT || !queuePermits.tryAcquire()) {
             call.fail(OVERLOADED);
         } else {
             loop.execute(() -> call.start(operation));
@@ -81,9 +84,8 @@ final class CallDispatcher {
      */
     <T> CompletableFuture<T> applyTimeout(CompletableFuture<T> call, CallTimeout timeout, Supplier<T> timeoutResult) {
         if (timeout.isShorterThanDefault()) {
-            CompletableFuture<Boolean> expiry = new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, timeout.getDuration().toNanos(), TimeUnit.NANOSECONDS);
-            var unusedCompletion = expiry.thenRun(() -> runCallback(() -> call.complete(timeoutResult.get())));
+            Future<?> expiry =
+                    callbackPool.scheduleCallback(() -> call.complete(timeoutResult.get()), timeout.getDuration());
             // Cancelling expiry removes its timer.
             var unusedCancellation = call.whenComplete((result, error) -> expiry.cancel(false));
         }
@@ -102,33 +104,37 @@ final class CallDispatcher {
     }
 
     void runCallback(Runnable callback) {
-        try {
-            callbackPool.execute(callback);
-        } catch (RejectedExecutionException poolClosed) {
-            // The loop stops before the pool does, so this is an application's thread.
-            callback.run();
-        }
+        callbackPool.execute(callback);
     }
 
     /** Fails the calls in progress and all later ones. The loop must have stopped. */
     void close() {
         closed = true;
         pendingCalls.forEach(call -> call.fail(CLOSED));
-        callbackPool.shutdown();
+        callbackPool.close();
     }
 
     private final class Call<T> {
         private final CompletableFuture<T> future = new CompletableFuture<>();
         private final Function<Failure, T> failureMapper;
+        private final boolean cancellable;
+        private volatile boolean dequeued;
 
         /** Used only on the loop. */
         private Cancellable work = Cancellable.NONE;
 
-        Call(Function<Failure, T> failureMapper) {
+        Call(Function<Failure, T> failureMapper, boolean cancellable) {
+            this.cancellable = cancellable;
             this.failureMapper = failureMapper;
         }
 
         void start(Function<Consumer<T>, Cancellable> operation) {
+            queuePermits.release();
+            // Set before the future is read, so that either this method or cancel() ends a cancelled call.
+            dequeued = true;
+            if (cancellable && future.isDone()) {
+                return;
+            }
             try {
                 work = operation.apply(result -> completeFuture(() -> result));
             } catch (RuntimeException exception) {
@@ -140,7 +146,7 @@ final class CallDispatcher {
 
         /** Has no effect once the operation has delivered its result. */
         void cancel() {
-            if (pendingCalls.remove(this)) {
+            if (pendingCalls.remove(this) && dequeued) {
                 loop.execute(() -> work.cancel());
             }
         }

@@ -3,9 +3,11 @@ package net.redwater.netdb.router;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -86,5 +88,54 @@ class CallDispatcherTest {
 
         assertThat(pending.join()).isInstanceOf(Failure.Unavailable.class);
         assertThat(cancelled).containsExactly("cancelled", "timed out", "mapped");
+    }
+
+    @Test
+    void blockedCallbacksDelayNoResultOrTimeout() {
+        Semaphore blocker = new Semaphore(0);
+        CallTimeout timeout = CallTimeout.parse("1ms");
+        try {
+            for (int count = 0; count < 100; count++) {
+                dispatcher.runCallback(blocker::acquireUninterruptibly);
+            }
+
+            assertThat(dispatcher.submitQuery(() -> "result")).succeedsWithin(Duration.ofSeconds(20));
+            assertThat(dispatcher.submitPublish(callback -> {}, timeout))
+                    .succeedsWithin(Duration.ofSeconds(20))
+                    .isEqualTo(timeout.createPublishFailure());
+        } finally {
+            blocker.release(100);
+        }
+    }
+
+    @Test
+    void cancelledCallsAreBoundedInTheLoopQueueAndNeverStart() {
+        List<Runnable> loopQueue = new ArrayList<>();
+        List<String> started = new ArrayList<>();
+        CallDispatcher stalledDispatcher = new CallDispatcher(loopQueue::add);
+        try {
+            stalledDispatcher.submitPublish(callback -> started.add("publish")).cancel(false);
+            for (int count = 0; count < 2 * CallDispatcher.MAX_PENDING_CALL_COUNT; count++) {
+                stalledDispatcher
+                        .<Failure>submitCancellable(
+                                callback -> {
+                                    started.add("lookup");
+                                    return () -> {};
+                                },
+                                failure -> failure)
+                        .cancel(false);
+            }
+            assertThat(loopQueue.size()).isEqualTo(CallDispatcher.MAX_PENDING_CALL_COUNT);
+
+            loopQueue.forEach(Runnable::run);
+            assertThat(started).containsExactly("publish");
+
+            loopQueue.clear();
+            CompletableFuture<String> query = stalledDispatcher.submitQuery(() -> "result");
+            loopQueue.forEach(Runnable::run);
+            assertThat(query.join()).isEqualTo("result");
+        } finally {
+            stalledDispatcher.close();
+        }
     }
 }
