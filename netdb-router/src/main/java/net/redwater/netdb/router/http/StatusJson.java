@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.crypto.CryptoEngines;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.monitoring.Load;
+import net.redwater.netdb.router.monitoring.ProblemTexts;
 
 /** The JSON form of a router's status. */
 final class StatusJson {
@@ -15,9 +17,14 @@ final class StatusJson {
 
     /** {@code clientReady} is whether the API's default client identity has a tunnel, without which lookups wait. */
     static ObjectNode encodeHealth(NodeStatus status, boolean clientReady) {
+        return encodeHealth(status, clientReady, ProblemTexts::redactEndpoints);
+    }
+
+    private static ObjectNode encodeHealth(
+            NodeStatus status, boolean clientReady, UnaryOperator<String> problemFilter) {
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("healthy", status.isHealthy() && clientReady);
         ArrayNode problems = json.putArray("problems");
-        status.problems().forEach(problems::add);
+        status.problems().stream().map(problemFilter).forEach(problems::add);
         if (status.isHealthy() && !clientReady) {
             problems.add("The default client identity has no tunnel yet.");
         }
@@ -25,7 +32,7 @@ final class StatusJson {
     }
 
     static ObjectNode encodeStatus(Router router, NodeStatus status, boolean clientReady, Load load) {
-        ObjectNode json = encodeHealth(status, clientReady)
+        ObjectNode json = encodeHealth(status, clientReady, UnaryOperator.identity())
                 .put("key", status.routerKey().toString())
                 .put("udp", router.getEndpoint().toString())
                 .put("reachability", status.reachability().name().toLowerCase(Locale.ROOT))

@@ -35,7 +35,7 @@ final class ConsoleState {
                 .put("tunnel_count", status.tunnelCount())
                 .put("transit_tunnel_count", status.transitTunnelCount())
                 .put("record_count", status.storedRecordCount());
-        status.problems().forEach(state.putArray("problems")::add);
+        status.problems().stream().map(ProblemTexts::redactEndpoints).forEach(state.putArray("problems")::add);
 
         ObjectNode counters = state.putObject("counters").put("busy_results", operations.getBusyResultCount());
         snapshot.counters().forEach(counter -> counters.put(counter.name(), counter.value()));
