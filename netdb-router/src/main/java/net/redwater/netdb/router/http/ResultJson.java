@@ -27,6 +27,10 @@ final class ResultJson {
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
+    // RFC 3339 has four-digit years, but a record's owner can sign any 64-bit time.
+    private static final Instant MIN_TIME = Instant.parse("0000-01-01T00:00:00Z");
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999Z");
+
     private static final String RETRY_AFTER_FIELD = "retry_after_seconds";
 
     private ResultJson() {}
@@ -85,7 +89,7 @@ final class ResultJson {
                     routers.addObject()
                             .put("key", router.key().toString())
                             .put("version", router.version())
-                            .put("expires_at", TIME_FORMAT.format(router.expiresAt())),
+                            .put("expires_at", formatTime(router.expiresAt())),
                     router.record());
         }
         return CompleteResponse.ofJson(json);
@@ -120,7 +124,7 @@ final class ResultJson {
                     .addObject()
                     .put("gateway", entryPoint.gateway().toString())
                     .put("tunnel_id", entryPoint.tunnelId())
-                    .put("expires_at", expiry == null ? null : TIME_FORMAT.format(expiry));
+                    .put("expires_at", expiry == null ? null : formatTime(expiry));
         }
         record.options().forEach(json.putObject("options")::put);
         if (record.authorizedClients() != null) {
@@ -131,7 +135,7 @@ final class ResultJson {
     }
 
     static String formatTime(Instant time) {
-        return TIME_FORMAT.format(time);
+        return TIME_FORMAT.format(time.isAfter(MAX_TIME) ? MAX_TIME : time.isBefore(MIN_TIME) ? MIN_TIME : time);
     }
 
     private static ObjectNode addRouterRecord(ObjectNode json, RouterRecord record) {
@@ -159,7 +163,7 @@ final class ResultJson {
     }
 
     private static ObjectNode encodeSuccess(String status, boolean confirmed, long version, Instant expiry) {
-        return createResult(status, confirmed).put("version", version).put("expires_at", TIME_FORMAT.format(expiry));
+        return createResult(status, confirmed).put("version", version).put("expires_at", formatTime(expiry));
     }
 
     private static ObjectNode createResult(String status, boolean confirmed) {

@@ -28,6 +28,16 @@ final class ResultJsonTest {
     }
 
     @Test
+    void entryPointExpiryHasAFourDigitYear() {
+        ServiceRecord record =
+                new ServiceRecord(List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 5, 1L << 48)), Map.of());
+
+        ObjectNode json = ResultJson.encodeLookup(new LookupResult.Found(true, 7, Instant.ofEpochMilli(3000), record));
+
+        assertThat(json.at("/entry_points/0/expires_at").asText()).isEqualTo("9999-12-31T23:59:59.999Z");
+    }
+
+    @Test
     void unavailableBecomes503AndRejected400() throws IOException {
         assertThat(encodeAndValidate(new Failure.Unavailable("no tunnel"))
                         .status()
