@@ -193,10 +193,17 @@ public final class RouterNode {
         presence.setOptions(options, listener);
     }
 
-    /** Fetches random router records through tunnels of their own. {@code sampleCallback} gets one list per floodfill. */
+    /** Fetches records of random other routers through tunnels of their own. {@code sampleCallback} gets one list per floodfill. */
     public Cancellable sampleRouters(
             Consumer<List<List<RelayRecord>>> sampleCallback, Consumer<OperationResult> failureCallback) {
-        return clientFactory.sampleRouters(createPool(PoolKind.SERVICE), sampleCallback, failureCallback);
+        return clientFactory.sampleRouters(
+                createPool(PoolKind.SERVICE),
+                sources -> sampleCallback.accept(sources.stream()
+                        .map(source -> source.stream()
+                                .filter(relay -> !relay.contact().routerKey().equals(routerKey))
+                                .toList())
+                        .toList()),
+                failureCallback);
     }
 
     /** Looks up this router's own record, without a tunnel. */
