@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** A response whose whole body is known. */
 record CompleteResponse(HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers)
@@ -29,7 +30,9 @@ record CompleteResponse(HttpResponseStatus status, String contentType, byte[] bo
     }
 
     CompleteResponse withHeaders(Map<String, String> newHeaders) {
-        return new CompleteResponse(status, contentType, body, newHeaders);
+        Map<String, String> allHeaders = new TreeMap<>(headers);
+        allHeaders.putAll(newHeaders);
+        return new CompleteResponse(status, contentType, body, allHeaders);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package net.redwater.netdb.router.http;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
@@ -7,11 +9,16 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.Failure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,38 +27,58 @@ import org.slf4j.LoggerFactory;
 final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
     private static final int MAX_PIPELINED_REQUESTS = 16;
+    private static final Failure TOO_MANY_STREAMS = new Failure.Busy(
+            Duration.ofSeconds(1),
+            "the HTTP API has reached its limit of open watches and publications; close one first");
 
     private final RouteTable routes;
     private final Runnable tokenListener;
+    private final Semaphore pipeliningPermits;
+    private final Semaphore streamPermits;
 
     /** A response stays at the head until it is written completely. */
-    private final Queue<CompletableFuture<? extends ApiResponse>> pendingResponses = new ArrayDeque<>();
+    private final Queue<CompletableFuture<ApiResponse>> pendingResponses = new ArrayDeque<>();
 
-    /** {@code tokenListener} runs for each request that has the API token. */
-    ConnectionHandler(RouteTable routes, Runnable tokenListener) {
+    private int pipeliningPermitCount;
+
+    /**
+     * All connections of a server share the two semaphores.
+     *
+     * @param tokenListener runs for each request that has the API token
+     * @param pipeliningPermits one is held for each request without the token that waits behind another
+     * @param streamPermits one is held for each {@link StreamingResponse}
+     */
+    ConnectionHandler(RouteTable routes, Runnable tokenListener, Semaphore pipeliningPermits, Semaphore streamPermits) {
         this.tokenListener = tokenListener;
         this.routes = routes;
+        this.pipeliningPermits = pipeliningPermits;
+        this.streamPermits = streamPermits;
+    }
+
+    boolean hasPendingResponse() {
+        return !pendingResponses.isEmpty();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        if (routes.hasToken(request)) {
+        boolean hasToken = routes.hasToken(request);
+        if (hasToken) {
             tokenListener.run();
         }
-        if (context.channel().isActive()) {
-            enqueueResponse(
-                    context,
-                    routes.dispatchRequest(
-                            request,
-                            Endpoint.of((InetSocketAddress) context.channel().remoteAddress()),
-                            Endpoint.of((InetSocketAddress) context.channel().localAddress())));
-        }
+        enqueueResponse(
+                context,
+                hasToken,
+                () -> routes.dispatchRequest(
+                        request,
+                        Endpoint.of((InetSocketAddress) context.channel().remoteAddress()),
+                        Endpoint.of((InetSocketAddress) context.channel().localAddress())));
     }
 
     /** No one is left to read the responses, so their lookups must not keep capacity. */
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         pendingResponses.forEach(response -> response.cancel(false));
+        releasePipeliningPermits(0);
         context.fireChannelInactive();
     }
 
@@ -66,7 +93,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof ApiException exception) {
-            enqueueResponse(context, CompletableFuture.completedFuture(exception.toResponse()));
+            enqueueResponse(context, false, () -> CompletableFuture.completedFuture(exception.toResponse()));
             return;
         }
         if (!(cause instanceof IOException || cause instanceof PrematureChannelClosureException)) {
@@ -75,13 +102,21 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         context.close();
     }
 
-    private void enqueueResponse(ChannelHandlerContext context, CompletableFuture<? extends ApiResponse> response) {
-        if (pendingResponses.size() == MAX_PIPELINED_REQUESTS) {
-            response.cancel(false);
-            context.close();
+    private void enqueueResponse(
+            ChannelHandlerContext context, boolean hasToken, Supplier<CompletableFuture<ApiResponse>> dispatcher) {
+        if (!context.channel().isActive()) {
             return;
         }
-        pendingResponses.add(response);
+        boolean needsPermit = !hasToken && hasPendingResponse();
+        if (pendingResponses.size() == MAX_PIPELINED_REQUESTS || (needsPermit && !pipeliningPermits.tryAcquire())) {
+            // From the head of the pipeline, which skips a lingering close: no later request may be executed.
+            context.pipeline().firstContext().close();
+            return;
+        }
+        if (needsPermit) {
+            pipeliningPermitCount++;
+        }
+        pendingResponses.add(dispatcher.get());
         if (pendingResponses.size() == 1) {
             writeNextResponse(context);
         }
@@ -91,7 +126,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         pendingResponses
                 .element()
                 .thenAcceptAsync(
-                        response -> response.writeTo(context.channel())
+                        response -> writeResponse(response, context.channel())
                                 .addListener(write -> handleResponseWritten(context)),
                         context.executor())
                 .exceptionally(failure -> {
@@ -104,8 +139,29 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
 
     private void handleResponseWritten(ChannelHandlerContext context) {
         pendingResponses.remove();
+        releasePipeliningPermits(Math.max(0, pendingResponses.size() - 1));
         if (!pendingResponses.isEmpty() && context.channel().isActive()) {
             writeNextResponse(context);
+        }
+    }
+
+    private ChannelFuture writeResponse(ApiResponse response, Channel channel) {
+        if (response instanceof StreamingResponse) {
+            if (!streamPermits.tryAcquire()) {
+                // Refused streams must not occupy the remaining connections.
+                return ResultJson.toResponse(ResultJson.encodeLookup(TOO_MANY_STREAMS))
+                        .withHeaders(Map.of("Connection", "close"))
+                        .writeTo(channel);
+            }
+            channel.closeFuture().addListener(closed -> streamPermits.release());
+        }
+        return response.writeTo(channel);
+    }
+
+    private void releasePipeliningPermits(int maxRetainedCount) {
+        if (pipeliningPermitCount > maxRetainedCount) {
+            pipeliningPermits.release(pipeliningPermitCount - maxRetainedCount);
+            pipeliningPermitCount = maxRetainedCount;
         }
     }
 }

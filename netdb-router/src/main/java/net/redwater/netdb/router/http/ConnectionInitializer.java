@@ -2,17 +2,25 @@ package net.redwater.netdb.router.http;
 
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /** Builds the pipeline of each connection, and limits their number. Runs on the server's only thread. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
-    static final int MAX_CONNECTION_COUNT = 1024;
+    static final int MAX_STREAM_COUNT = 1024;
+
+    /** Streams last indefinitely, so they must leave connections for calls and monitoring. */
+    static final int MAX_CONNECTION_COUNT = MAX_STREAM_COUNT + 64;
+
+    /** Over all connections. It bounds the memory of responses that clients without the token do not read. */
+    static final int MAX_ANONYMOUS_PIPELINED_REQUESTS = 256;
 
     /** Counts from the last response, so that sending a request slowly does not keep a connection open. */
     private static final int IDLE_TIMEOUT_SECONDS = 60;
@@ -23,13 +31,19 @@ final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
     /** Those that have not sent the token, oldest first. They yield to new connections, so they cannot lock the API out. */
     private final Set<SocketChannel> anonymousConnections = new LinkedHashSet<>();
 
-    ConnectionInitializer(RouteTable routes) {
+    private final int maxConnectionCount;
+    private final Semaphore pipeliningPermits = new Semaphore(MAX_ANONYMOUS_PIPELINED_REQUESTS);
+    private final Semaphore streamPermits;
+
+    ConnectionInitializer(RouteTable routes, int maxConnectionCount) {
         this.routes = routes;
+        this.maxConnectionCount = maxConnectionCount;
+        streamPermits = new Semaphore(maxConnectionCount * MAX_STREAM_COUNT / MAX_CONNECTION_COUNT);
     }
 
     @Override
     protected void initChannel(SocketChannel channel) {
-        if (connections.size() == MAX_CONNECTION_COUNT) {
+        if (connections.size() == maxConnectionCount) {
             if (anonymousConnections.isEmpty()) {
                 channel.close();
                 return;
@@ -42,13 +56,18 @@ final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
         connections.add(channel);
         anonymousConnections.add(channel);
         channel.closeFuture().addListener(closed -> removeConnection(channel));
+        ConnectionHandler handler = new ConnectionHandler(
+                routes, () -> anonymousConnections.remove(channel), pipeliningPermits, streamPermits);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
-                        new HttpServerCodec(),
+                        new HttpServerCodec(new HttpDecoderConfig()
+                                .setHeadersFactory(new BoundedHeadersFactory())
+                                .setTrailersFactory(new BoundedHeadersFactory())),
                         new HttpServerKeepAliveHandler(),
-                        new RequestAggregator(),
-                        new ConnectionHandler(routes, () -> anonymousConnections.remove(channel)));
+                        new AnonymousBodyFilter(routes),
+                        new RequestAggregator(handler::hasPendingResponse),
+                        handler);
     }
 
     private void removeConnection(SocketChannel channel) {

@@ -1,21 +1,41 @@
 package net.redwater.netdb.router.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Router;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves one router over HTTP. It has its own thread, so that parsing requests never delays a datagram. */
 public final class HttpApiServer implements AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+    private static final Logger LOG = LoggerFactory.getLogger(HttpApiServer.class);
+
+    /** File descriptors that connections leave for the router's sockets and files. */
+    private static final int RESERVED_FILE_COUNT = 128;
+
+    /** An incomplete line retains the whole buffer in which it arrived. */
+    private static final int READ_BUFFER_BYTES = 4096;
+
+    // TCP keepalive closes the streams of a client that has vanished without a packet.
+    private static final int KEEPALIVE_IDLE_SECONDS = 30;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+    private static final int KEEPALIVE_PROBE_COUNT = 3;
 
     private final EventLoopGroup eventLoop;
     private final Endpoint endpoint;
@@ -44,12 +64,29 @@ public final class HttpApiServer implements AutoCloseable {
     }
 
     static HttpApiServer bind(Endpoint endpoint, RouteTable routes) throws IOException {
+        return bind(
+                endpoint,
+                routes,
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                        ? system.getMaxFileDescriptorCount()
+                        : Long.MAX_VALUE);
+    }
+
+    static HttpApiServer bind(Endpoint endpoint, RouteTable routes, long maxFileCount) throws IOException {
+        int maxConnectionCount = (int) Math.min(
+                ConnectionInitializer.MAX_CONNECTION_COUNT,
+                Math.max(maxFileCount / 4, maxFileCount - RESERVED_FILE_COUNT));
+        if (maxConnectionCount < ConnectionInitializer.MAX_CONNECTION_COUNT) {
+            LOG.warn(
+                    "The HTTP API accepts {} connections instead of {}, because the limit on open files is {}",
+                    maxConnectionCount,
+                    ConnectionInitializer.MAX_CONNECTION_COUNT,
+                    maxFileCount);
+        }
         EventLoopGroup eventLoop =
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("netdb-http"), NioIoHandler.newFactory());
-        ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoop)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(new ConnectionInitializer(routes))
+        ChannelFuture binding = createBootstrap(eventLoop)
+                .childHandler(new ConnectionInitializer(routes, maxConnectionCount))
                 .bind(endpoint.toSocketAddress())
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -61,6 +98,17 @@ public final class HttpApiServer implements AutoCloseable {
         }
         return new HttpApiServer(
                 eventLoop, Endpoint.of((InetSocketAddress) binding.channel().localAddress()));
+    }
+
+    static ServerBootstrap createBootstrap(EventLoopGroup eventLoop) {
+        return new ServerBootstrap()
+                .group(eventLoop)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT);
     }
 
     /** Returns the address that the server is bound to. */

@@ -5,6 +5,8 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +17,27 @@ final class RequestAggregator extends HttpObjectAggregator {
     /** Enough for a 4 KiB record in which every character is a six-byte JSON escape. */
     static final int MAX_BODY_BYTES = 32 * 1024;
 
-    RequestAggregator() {
+    private final BooleanSupplier responsePending;
+
+    RequestAggregator(BooleanSupplier responsePending) {
         super(MAX_BODY_BYTES);
+        this.responsePending = responsePending;
     }
 
+    /**
+     * The result is written at once, outside the order and the limits of {@link ConnectionHandler}. So it is only ever a
+     * 100 Continue that overtakes no response. Other expectations are ignored.
+     */
     @Override
     protected @Nullable Object newContinueResponse(HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
-        return isContentLengthInvalid(start, maxContentLength)
-                ? null
-                : super.newContinueResponse(start, maxContentLength, pipeline);
+        if (!HttpUtil.is100ContinueExpected(start)
+                || isContentLengthInvalid(start, maxContentLength)
+                || responsePending.getAsBoolean()) {
+            return null;
+        }
+        // Removes any further Expect header, which the superclass would refuse.
+        HttpUtil.set100ContinueExpected(start, true);
+        return super.newContinueResponse(start, maxContentLength, pipeline);
     }
 
     @Override

@@ -3,6 +3,7 @@ package net.redwater.netdb.router.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ final class RouteTable {
                 .put(method.name(), new Route(handler, List.of(queryParameters)));
     }
 
-    boolean hasToken(FullHttpRequest request) {
+    boolean hasToken(HttpRequest request) {
         return accessPolicy.hasToken(request.headers());
     }
 
@@ -62,7 +63,7 @@ final class RouteTable {
         if (request.decoderResult().isFailure()) {
             throw new ApiException(
                     HttpResponseStatus.BAD_REQUEST,
-                    "request is not valid HTTP, or its headers are too long",
+                    "request is not valid HTTP, or its headers are too long or too many",
                     Map.of("Connection", "close"));
         }
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
