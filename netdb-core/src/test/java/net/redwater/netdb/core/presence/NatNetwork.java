@@ -49,6 +49,10 @@ final class NatNetwork {
         private final Map<Endpoint, Long> mappingExpiryByPeer = new HashMap<>();
 
         void startNode(Reachability reachability, FloodfillMode mode) {
+            startNode(reachability, mode, Endpoint.ofIpv4(0, externalEndpoint.port()));
+        }
+
+        void startNode(Reachability reachability, FloodfillMode mode, Endpoint advertised) {
             Environment environment = host.getEnvironment().withTransport((destination, datagram) -> {
                 mappingExpiryByPeer.put(destination, scheduler.getMonotonicMillis() + 180_000);
                 links.sendDatagram(externalEndpoint, destination, datagram);
@@ -60,12 +64,11 @@ final class NatNetwork {
                             record -> publishedRecord = RouterRecord.decode(record.getBody()), result -> {}));
                 }
             };
-            Endpoint socket = Endpoint.ofIpv4(0, externalEndpoint.port());
             node = new RouterNode(
                     environment,
                     definition,
                     identity,
-                    new NodeOptions(socket, reachability, mode, 256_000, 1000, cache),
+                    new NodeOptions(advertised, reachability, mode, 256_000, 1000, cache),
                     observer);
             attachGateway(host);
             node.start(true);

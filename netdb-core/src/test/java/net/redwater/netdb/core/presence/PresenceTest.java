@@ -7,6 +7,8 @@ import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.presence.NatNetwork.NatRouter;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.testing.TestHost;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,5 +137,19 @@ class PresenceTest {
         assertThat(network.routers.get(0).node.getStatus().table().getFloodfills())
                 .contains(new Floodfill(Contact.of(moved.identity, moved.externalEndpoint), 0));
         assertThat(moved.publishedRecord.endpoint()).isEqualTo(moved.externalEndpoint);
+    }
+
+    @Test
+    @KnownIssue(bug = "63", failure = "published endpoint")
+    void observedEndpointDoesNotReplaceTheAdvertisedOne() {
+        NatNetwork network = new NatNetwork(LARGE_FOUNDER_COUNT);
+        NatRouter router = network.new NatRouter();
+        TestHost gateway = network.links.addHost();
+        gateway.setReceiver((source, datagram) -> router.node.handleDatagram(source, datagram));
+        router.startNode(Reachability.UNKNOWN, FloodfillMode.OFF, gateway.getEndpoint());
+
+        network.scheduler.advanceTime(15_000);
+
+        assertThat(router.publishedRecord.endpoint()).as("published endpoint").isIn(gateway.getEndpoint(), null);
     }
 }

@@ -18,6 +18,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +137,27 @@ class RelaySamplingTest {
         network.scheduler.runUntil(() -> pool.findRelays() != null, 1000);
 
         assertThat(pool.findRelays()).hasSize(5);
+    }
+
+    @Test
+    @KnownIssue(bug = "41", failure = "relays of the pool")
+    void recordThatClaimsAnotherRelaysContactDoesNotEvictIt() {
+        List<Contact> relays = addRelays(5);
+        for (int index = 0; index < 20 * relays.size(); index++) {
+            Contact claimed = relays.get(index % relays.size());
+            records.add(signBody(
+                    network.addPeer(), new RouterRecord(claimed.encryptionKey(), claimed.endpoint(), false, Map.of())));
+        }
+        RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
+
+        assertThat(pool.findRelays()).isNull();
+        network.scheduler.advanceTime(5000);
+
+        assertThat(pool.findRelays())
+                .isNotNull()
+                .extracting(relay -> relay.contact())
+                .as("relays of the pool")
+                .containsExactlyInAnyOrderElementsOf(relays);
     }
 
     @Test

@@ -1,0 +1,93 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** The two fastest replicas offer attachments that fail decryption. */
+class InvalidAttachmentTest {
+    private static final int MAX_ATTACHMENT_BYTES = 6144;
+    private static final long HONEST_DELAY_MILLIS = 30;
+
+    private final Set<Integer> hostileIndexes = new HashSet<>();
+
+    @Test
+    @KnownIssue(bug = "40", failure = "lookups beside 2 hostile replicas")
+    void twoReplicasHideNoRecord() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(8)
+                .relayCount(32)
+                .linkRttMillis(2, 4)
+                .customizer(new Replicas())
+                .start();
+        network.advanceTime(60_000);
+        ServiceIdentity service = network.createService();
+        ServiceRecord body = new ServiceRecord(network.createRecord().entryPoints(), Map.of("a", "x".repeat(3800)));
+        assertSaved(network.getRouter(8), service, body);
+        List<SimulatedRouter> readers = network.getRouters().subList(9, 14);
+        readers.forEach(reader -> assertFound(reader, service, body));
+
+        hostileIndexes.addAll(List.of(6, 7));
+
+        assertThat(readers.stream()
+                        .map(reader -> reader.lookup(service.address()).getStatus()))
+                .as("lookups beside 2 hostile replicas")
+                .containsOnly(OperationResult.Status.FOUND);
+    }
+
+    private final class Replicas implements NodeCustomizer {
+        @Override
+        public Environment customizeEnvironment(int routerIndex, Environment environment) {
+            return environment.withTransport((destination, datagram) -> {
+                byte[] sent = datagram.clone();
+                DatagramType type = DatagramType.of(datagram);
+                if (hostileIndexes.contains(routerIndex)
+                        && (type == DatagramType.REPLY || type == DatagramType.ATTACHMENT)) {
+                    sent[sent.length - 1] ^= 1;
+                }
+                environment
+                        .scheduler()
+                        .schedule(
+                                routerIndex < 6 ? HONEST_DELAY_MILLIS : 0,
+                                () -> environment.transport().send(destination, sent));
+            });
+        }
+
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return new Interceptors() {
+                @Override
+                public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                    if (type != RequestType.LOOKUP) {
+                        return handler;
+                    }
+                    return request -> {
+                        if (hostileIndexes.contains(routerIndex)) {
+                            request.reply(new byte[1], new byte[MAX_ATTACHMENT_BYTES]);
+                        } else {
+                            handler.handleRequest(request);
+                        }
+                    };
+                }
+            };
+        }
+    }
+}
