@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,6 +17,9 @@ import net.redwater.netdb.core.runtime.Cancellable;
 final class CallDispatcher {
     static final int MAX_PENDING_CALL_COUNT = 16_384;
 
+    /** Queries end at once, and must still work while other calls are at their limit. */
+    private static final int MAX_PENDING_QUERY_COUNT = 2 * MAX_PENDING_CALL_COUNT;
+
     private static final Failure CLOSED = new Failure.Unavailable("the router is closed");
     private static final Failure OVERLOADED =
             new Failure.Busy(Duration.ofSeconds(1), "the router has " + MAX_PENDING_CALL_COUNT + " calls in progress");
@@ -25,8 +28,8 @@ final class CallDispatcher {
 
     private final CallbackPool callbackPool = new CallbackPool(new DefaultThreadFactory("netdb-callback", true));
 
-    /** Bounds the loop's queue. A call holds a permit until the loop has taken it, even if it is cancelled before that. */
-    private final Semaphore queuePermits = new Semaphore(MAX_PENDING_CALL_COUNT);
+    /** Calls that the loop has not taken yet. Cancelled ones count too, which bounds the loop's queue. */
+    private final AtomicInteger queuedCallCount = new AtomicInteger();
 
     private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -41,28 +44,36 @@ final class CallDispatcher {
      * @param failureMapper gives the result if the router is closed or overloaded
      */
     <T> CompletableFuture<T> submitOperation(Consumer<Consumer<T>> operation, Function<Failure, T> failureMapper) {
+        return submitOperation(operation, failureMapper, MAX_PENDING_CALL_COUNT);
+    }
+
+    private <T> CompletableFuture<T> submitOperation(
+            Consumer<Consumer<T>> operation, Function<Failure, T> failureMapper, int maxCallCount) {
         return submitCall(
                 callback -> {
                     operation.accept(callback);
                     return Cancellable.NONE;
                 },
-                new Call<>(failureMapper, false));
+                new Call<>(failureMapper, false),
+                maxCallCount);
     }
 
     /** Like {@link #submitOperation}, and cancels the operation if the caller cancels the future or completes it itself. */
     <T> CompletableFuture<T> submitCancellable(
             Function<Consumer<T>, Cancellable> operation, Function<Failure, T> failureMapper) {
-        return submitCall(operation, new Call<>(failureMapper, true));
+        return submitCall(operation, new Call<>(failureMapper, true), MAX_PENDING_CALL_COUNT);
     }
 
-    private <T> CompletableFuture<T> submitCall(Function<Consumer<T>, Cancellable> operation, Call<T> call) {
+    private <T> CompletableFuture<T> submitCall(
+            Function<Consumer<T>, Cancellable> operation, Call<T> call, int maxCallCount) {
         // Registered before the flag is read, so that either this method or close() sees the call.
         pendingCalls.add(call);
         if (closed) {
             call.fail(CLOSED);
-        } else if (pendingCalls.size() > MAX_PENDING_CALL_COUNT || !queuePermits.tryAcquire()) {
+        } else if (pendingCalls.size() > maxCallCount || queuedCallCount.get() >= maxCallCount) {
             call.fail(OVERLOADED);
         } else {
+            queuedCallCount.incrementAndGet();
             loop.execute(() -> call.start(operation));
             var unused = call.future.whenComplete((result, error) -> call.cancel());
         }
@@ -94,9 +105,12 @@ final class CallDispatcher {
 
     /** Evaluates {@code query} on the loop. The future fails with {@link IllegalStateException} if that cannot be done. */
     <T> CompletableFuture<T> submitQuery(Supplier<T> query) {
-        return submitOperation(callback -> callback.accept(query.get()), failure -> {
-            throw new IllegalStateException(failure.message());
-        });
+        return submitOperation(
+                callback -> callback.accept(query.get()),
+                failure -> {
+                    throw new IllegalStateException(failure.message());
+                },
+                MAX_PENDING_QUERY_COUNT);
     }
 
     void runOnLoop(Runnable task) {
@@ -129,7 +143,7 @@ final class CallDispatcher {
         }
 
         void start(Function<Consumer<T>, Cancellable> operation) {
-            queuePermits.release();
+            queuedCallCount.decrementAndGet();
             // Set before the future is read, so that either this method or cancel() ends a cancelled call.
             dequeued = true;
             if (cancellable && future.isDone()) {

@@ -32,6 +32,7 @@ class CallDispatcherTest {
                 .toList();
 
         assertThat(dispatcher.submitPublish(callback -> {}).join()).isInstanceOf(Failure.Busy.class);
+        assertThat(dispatcher.submitQuery(() -> "status").join()).isEqualTo("status");
 
         dispatcher.close();
         assertThat(pendingCalls).allMatch(call -> call.join() instanceof Failure.Unavailable);

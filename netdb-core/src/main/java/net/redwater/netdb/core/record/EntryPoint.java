@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.record;
 
+import java.util.Objects;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
@@ -11,6 +12,7 @@ public record EntryPoint(RecordKey gateway, long tunnelId, long expiresAtMillis)
     static final int BYTES = RecordKey.BYTES + Integer.BYTES + Long.BYTES;
 
     public EntryPoint {
+        Objects.requireNonNull(gateway, "gateway");
         if (tunnelId >>> Integer.SIZE != 0) {
             throw new IllegalArgumentException("tunnel ID is " + tunnelId + ", expected 0 to 4294967295");
         }

@@ -1,11 +1,14 @@
 package net.redwater.netdb.router.http;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,13 +19,12 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Failure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Dispatches the requests of one connection concurrently, and writes their responses in the order of the requests. */
+/** Answers the requests of one connection in their order. Reads run concurrently; a request that may change state runs alone. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
@@ -37,7 +39,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     private final Semaphore streamPermits;
 
     /** A response stays at the head until it is written completely. */
-    private final Queue<CompletableFuture<ApiResponse>> pendingResponses = new ArrayDeque<>();
+    private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
 
     private int pipeliningPermitCount;
 
@@ -65,19 +67,20 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (hasToken) {
             tokenListener.run();
         }
+        // The pooled buffer is released when this method returns.
+        FullHttpRequest copy = request.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(request.content())));
+        Endpoint client = Endpoint.of((InetSocketAddress) context.channel().remoteAddress());
+        Endpoint server = Endpoint.of((InetSocketAddress) context.channel().localAddress());
+        boolean readOnly =
+                request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         enqueueResponse(
-                context,
-                hasToken,
-                () -> routes.dispatchRequest(
-                        request,
-                        Endpoint.of((InetSocketAddress) context.channel().remoteAddress()),
-                        Endpoint.of((InetSocketAddress) context.channel().localAddress())));
+                context, hasToken, new PendingResponse(readOnly, () -> routes.dispatchRequest(copy, client, server)));
     }
 
     /** No one is left to read the responses, so their lookups must not keep capacity. */
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        pendingResponses.forEach(response -> response.cancel(false));
+        pendingResponses.forEach(PendingResponse::cancelRequest);
         releasePipeliningPermits(0);
         context.fireChannelInactive();
     }
@@ -93,7 +96,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof ApiException exception) {
-            enqueueResponse(context, false, () -> CompletableFuture.completedFuture(exception.toResponse()));
+            enqueueResponse(
+                    context,
+                    false,
+                    new PendingResponse(true, () -> CompletableFuture.completedFuture(exception.toResponse())));
             return;
         }
         if (!(cause instanceof IOException || cause instanceof PrematureChannelClosureException)) {
@@ -102,8 +108,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         context.close();
     }
 
-    private void enqueueResponse(
-            ChannelHandlerContext context, boolean hasToken, Supplier<CompletableFuture<ApiResponse>> dispatcher) {
+    private void enqueueResponse(ChannelHandlerContext context, boolean hasToken, PendingResponse response) {
         if (!context.channel().isActive()) {
             return;
         }
@@ -116,7 +121,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (needsPermit) {
             pipeliningPermitCount++;
         }
-        pendingResponses.add(dispatcher.get());
+        pendingResponses.add(response);
+        if (!hasToken) {
+            // It can change nothing, and must not be retained.
+            var unused = response.dispatchRequest();
+        }
+        dispatchLeadingReads();
         if (pendingResponses.size() == 1) {
             writeNextResponse(context);
         }
@@ -125,6 +135,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     private void writeNextResponse(ChannelHandlerContext context) {
         pendingResponses
                 .element()
+                .dispatchRequest()
                 .thenAcceptAsync(
                         response -> writeResponse(response, context.channel())
                                 .addListener(write -> handleResponseWritten(context)),
@@ -141,6 +152,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         pendingResponses.remove();
         releasePipeliningPermits(Math.max(0, pendingResponses.size() - 1));
         if (!pendingResponses.isEmpty() && context.channel().isActive()) {
+            dispatchLeadingReads();
             writeNextResponse(context);
         }
     }
@@ -162,6 +174,15 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (pipeliningPermitCount > maxRetainedCount) {
             pipeliningPermits.release(pipeliningPermitCount - maxRetainedCount);
             pipeliningPermitCount = maxRetainedCount;
+        }
+    }
+
+    private void dispatchLeadingReads() {
+        for (PendingResponse response : pendingResponses) {
+            if (!response.isReadOnly()) {
+                return;
+            }
+            var unused = response.dispatchRequest();
         }
     }
 }

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
 import java.util.List;
@@ -48,10 +49,13 @@ final class RouteTable {
 
     /** Returns a future that fails only if it is cancelled, which cancels the handler's. {@code request} is not used after this call returns. */
     CompletableFuture<ApiResponse> dispatchRequest(FullHttpRequest request, Endpoint client, Endpoint server) {
+        HttpMethod method = request.method();
+        HttpVersion version = request.protocolVersion();
         try {
             CompletableFuture<? extends ApiResponse> handling = invokeHandler(request, client, server);
             return Futures.propagateCancellation(
-                    handling.handle((response, failure) -> failure == null ? response : createErrorResponse(failure)),
+                    handling.handle((response, failure) ->
+                            failure == null ? response.adaptToRequest(method, version) : createErrorResponse(failure)),
                     handling);
         } catch (RuntimeException exception) {
             return CompletableFuture.completedFuture(createErrorResponse(exception));

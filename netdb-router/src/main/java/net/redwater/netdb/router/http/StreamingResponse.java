@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -16,7 +17,13 @@ import java.util.function.Consumer;
 
 /** A response with one JSON document per line, which continues until the connection closes or {@code end} completes. */
 @SuppressWarnings("FutureReturnValueIgnored")
-record StreamingResponse(Source source, CompletableFuture<?> end) implements ApiResponse {
+record StreamingResponse(Source source, CompletableFuture<?> end, boolean chunked) implements ApiResponse {
+    private static final String CONTENT_TYPE = "application/x-ndjson";
+
+    StreamingResponse(Source source, CompletableFuture<?> end) {
+        this(source, end, true);
+    }
+
     StreamingResponse(Source source) {
         this(source, new CompletableFuture<>());
     }
@@ -27,11 +34,19 @@ record StreamingResponse(Source source, CompletableFuture<?> end) implements Api
         Runnable subscribe(Consumer<JsonNode> subscriber);
     }
 
+    /** HEAD starts no stream. HTTP/1.0 has no chunks, so the end of the connection delimits its body. */
+    @Override
+    public ApiResponse adaptToRequest(HttpMethod method, HttpVersion version) {
+        return method.equals(HttpMethod.HEAD)
+                ? CompleteResponse.ofText(HttpResponseStatus.OK, CONTENT_TYPE, "")
+                : new StreamingResponse(source, end, !version.equals(HttpVersion.HTTP_1_0));
+    }
+
     @Override
     public ChannelFuture writeTo(Channel channel) {
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        ApiResponse.setCommonHeaders(response, "application/x-ndjson");
-        HttpUtil.setTransferEncodingChunked(response, true);
+        ApiResponse.setCommonHeaders(response, CONTENT_TYPE);
+        HttpUtil.setTransferEncodingChunked(response, chunked);
         channel.writeAndFlush(response);
         Runnable unsubscribe = source.subscribe(document -> writeLine(channel, document));
         end.thenRun(channel::close);
