@@ -25,7 +25,8 @@ record ClientContext(
         HedgeBudget hedgeBudget,
         WorkBudget workBudget,
         HotKeys hotKeys,
-        RetainedRecords retainedRecords) {
+        RetainedRecords retainedRecords,
+        PendingStores pendingStores) {
     long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
     }

@@ -26,6 +26,7 @@ public final class ClientFactory {
     private final MembershipView membership;
     private final Admission admission;
     private final AttemptQueue attemptQueue;
+    private final PendingStores pendingStores = new PendingStores();
     private final RecordValidator validator;
     private final VersionMemory versionMemory;
     private final RestrictionMemory restrictionMemory;
@@ -109,6 +110,7 @@ public final class ClientFactory {
                 new HedgeBudget(environment.clock()),
                 workBudget,
                 new HotKeys(environment),
-                new RetainedRecords(network.epochSchedule()));
+                new RetainedRecords(network.epochSchedule()),
+                pendingStores);
     }
 }

@@ -1,20 +1,28 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.routing.RoutingKey;
 
-/** One publisher's stores in progress. The save of a version makes the earlier ones obsolete, so they share its attempts (O3). */
+/** A router's stores in progress. The save of a version makes its signing key's earlier ones obsolete, so they share its attempts (O3). */
 final class PendingStores {
     /** In the order of their versions. */
-    private final List<StoreOperation> stores = new ArrayList<>(1);
+    private final Map<RoutingKey, List<StoreOperation>> storesByRoutingKey = new HashMap<>();
 
     void addStore(StoreOperation store) {
+        List<StoreOperation> stores =
+                storesByRoutingKey.computeIfAbsent(store.getRoutingKey(), unused -> new ArrayList<>(1));
         stores.add(store);
     }
 
     void removeStore(StoreOperation store) {
-        stores.remove(store);
+        storesByRoutingKey.computeIfPresent(store.getRoutingKey(), (unused, stores) -> {
+            stores.remove(store);
+            return stores.isEmpty() ? null : stores;
+        });
     }
 
     /** Returns whether a later version's store is ahead of {@code store}, or as far if neither has made progress. */
@@ -40,13 +48,17 @@ final class PendingStores {
     void forEachPredecessor(StoreOperation store, Consumer<StoreOperation> action) {
         findSiblings(store).stream()
                 .takeWhile(other -> !other.equals(store))
-                .filter(stores::contains)
+                .filter(other -> getStores(store.getRoutingKey()).contains(other))
                 .forEachOrdered(action);
     }
 
     private List<StoreOperation> findSiblings(StoreOperation store) {
-        return stores.stream()
-                .filter(other -> other.getRoutingKey().equals(store.getRoutingKey()))
+        return getStores(store.getRoutingKey()).stream()
+                .filter(store::hasSameSigner)
                 .toList();
+    }
+
+    private List<StoreOperation> getStores(RoutingKey routingKey) {
+        return storesByRoutingKey.getOrDefault(routingKey, List.of());
     }
 }

@@ -40,7 +40,6 @@ final class Publish implements PublishOperation.Draft {
             OperationTracker operations,
             OperationGuard guard,
             Backoff backoff,
-            PendingStores pendingStores,
             @Nullable Host host,
             Consumer<SignedRecord> recordObserver) {}
 
@@ -249,11 +248,10 @@ final class Publish implements PublishOperation.Draft {
 
     private void storeRecord(SignedRecord record, Consumer<OperationResult> callback) {
         long deadlineMillis = context.getMonotonicMillis() + getRemainingMillis();
-        operation = new PublishOperation(
-                context, signer, this, parts.backoff(), parts.pendingStores(), record, deadlineMillis, result -> {
-                    handleResult(result);
-                    callback.accept(result);
-                });
+        operation = new PublishOperation(context, signer, this, parts.backoff(), record, deadlineMillis, result -> {
+            handleResult(result);
+            callback.accept(result);
+        });
         operation.start();
     }
 

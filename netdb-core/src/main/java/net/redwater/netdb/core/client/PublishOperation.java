@@ -32,7 +32,6 @@ final class PublishOperation implements StoreOperation.Listener {
     private final RecordSigner signer;
     private final Draft draft;
     private final Backoff backoff;
-    private final PendingStores pendingStores;
 
     private final Consumer<OperationResult> callback;
     private final long deadlineMillis;
@@ -46,7 +45,6 @@ final class PublishOperation implements StoreOperation.Listener {
             RecordSigner signer,
             Draft draft,
             Backoff backoff,
-            PendingStores pendingStores,
             SignedRecord record,
             long deadlineMillis,
             Consumer<OperationResult> callback) {
@@ -54,7 +52,6 @@ final class PublishOperation implements StoreOperation.Listener {
         this.signer = signer;
         this.draft = draft;
         this.backoff = backoff;
-        this.pendingStores = pendingStores;
         this.record = record;
         this.callback = callback;
         this.deadlineMillis = deadlineMillis;
@@ -64,7 +61,7 @@ final class PublishOperation implements StoreOperation.Listener {
         List<StoreOperation> previousStores = stores;
         results.clear();
         stores = context.network().getRoutingKeys(context.environment().crypto(), record).stream()
-                .map(routingKey -> new StoreOperation(context, backoff, pendingStores, routingKey, record, this))
+                .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, this))
                 .toList();
         stores.forEach(store -> store.start(deadlineMillis));
         // Cancelled last, so that the demand for the service's tunnels is never interrupted.

@@ -90,7 +90,6 @@ public final class Publisher {
                 operations,
                 new OperationGuard(context),
                 backoff,
-                new PendingStores(),
                 host,
                 this::handleObservedRecord);
     }

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.overload.Priority;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
@@ -75,13 +77,8 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     /** {@code backoff} spaces the attempts. It outlasts the store, so that a publisher's attempts get rarer in an outage. */
     StoreOperation(
-            ClientContext context,
-            Backoff backoff,
-            PendingStores pendingStores,
-            RoutingKey routingKey,
-            SignedRecord record,
-            Listener listener) {
-        this.pendingStores = pendingStores;
+            ClientContext context, Backoff backoff, RoutingKey routingKey, SignedRecord record, Listener listener) {
+        pendingStores = context.pendingStores();
         this.context = context;
         this.routingKey = routingKey;
         this.record = record;
@@ -111,6 +108,16 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     RoutingKey getRoutingKey() {
         return routingKey;
+    }
+
+    /** {@code other} has the same routing key, and therefore the same master key. */
+    boolean hasSameSigner(StoreOperation other) {
+        return Arrays.equals(findDelegatedKey(), other.findDelegatedKey());
+    }
+
+    private byte @Nullable [] findDelegatedKey() {
+        Delegation delegation = record.getHeader().delegation();
+        return delegation == null ? null : delegation.signingKey();
     }
 
     /** Counts attempts, because each one avoids the tunnels that lost the others. While attempts are refused, only responses count. */

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.plan.RandomStream;
 import net.redwater.netdb.testbed.plan.RetiredKeyUse;
 import net.redwater.netdb.testbed.plan.ServiceKeys;
@@ -69,15 +70,18 @@ final class RetiredKeyAgent {
                                 signed.set(true);
                                 versionListener.accept(record.getHeader().version());
                             };
-                            publisher.publish(body, new PublishObserver(signatureListener, result -> {
-                                if (!signed.get()) {
-                                    // Identifies the delegation in the history.
-                                    versionListener.accept(Objects.requireNonNull(key.delegation())
-                                            .getMinVersion());
-                                }
-                                callback.accept(result);
-                                context.publishCounts.countResult(result);
-                            }));
+                            publisher.publish(
+                                    body,
+                                    RouterRecorder.attributeSaveToOwnRecord(new PublishObserver(
+                                            signatureListener, result -> {
+                                                if (!signed.get()) {
+                                                    // Identifies the delegation in the history.
+                                                    versionListener.accept(Objects.requireNonNull(key.delegation())
+                                                            .getMinVersion());
+                                                }
+                                                callback.accept(result);
+                                                context.publishCounts.countResult(result);
+                                            })));
                         });
         publisher.close();
     }
