@@ -19,7 +19,7 @@ import net.redwater.netdb.router.storage.ErasableStorage;
 
 /** Persists each registered service under its private key. Used only on the loop. */
 final class RegistrationStore {
-    private static final Storage.Table TABLE = Storage.Table.ROUTER_STATE;
+    static final Storage.Table TABLE = Storage.Table.ROUTER_STATE;
 
     /** Precedes the role and the clients. A row of release 0.1.0 is only a record, whose first byte is at most 16. */
     private static final int FORMAT_MARKER = 0x80;

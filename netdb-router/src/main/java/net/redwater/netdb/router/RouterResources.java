@@ -16,6 +16,8 @@ import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.runtime.RouterScheduler;
 import net.redwater.netdb.router.runtime.SystemClock;
 import net.redwater.netdb.router.runtime.UdpSocket;
+import net.redwater.netdb.router.storage.CorruptionCheck;
+import net.redwater.netdb.router.storage.ErasableStorage;
 import net.redwater.netdb.router.storage.RollbackDetector;
 import net.redwater.netdb.router.storage.SplitStorage;
 import net.redwater.netdb.router.storage.SqliteDatabase;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** What one deployed router holds in the operating system: its directory lock, databases, thread and socket. */
 final class RouterResources implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterResources.class);
+    private static final String RECORD_FILE = "records.db";
     private static final int MAX_QUEUED_WRITE_BYTES = 8 << 20;
     private static final long CORE_NAMESPACE = 0;
     private static final long REGISTRY_NAMESPACE = 1;
@@ -37,7 +40,9 @@ final class RouterResources implements AutoCloseable {
     private final RouterLoop loop;
     private final RouterScheduler scheduler;
     private final UdpSocket socket;
+    private final SqliteDatabase recordDatabase;
     private final SqliteDatabase stateDatabase;
+    private final ErasableStorage coreStateStorage;
     private final boolean firstStart;
     private final StorageMonitor recordStorage;
     private final StorageMonitor stateStorage;
@@ -46,15 +51,17 @@ final class RouterResources implements AutoCloseable {
     RouterResources(DataDirectory directory, Endpoint udpListen) throws IOException {
         try {
             addResource(directory.acquireLock());
-            SqliteDatabase recordDatabase = addResource(
-                    SqliteDatabase.openOrReset(directory.prepareDatabaseFile("records.db"), MAX_QUEUED_WRITE_BYTES));
+            CorruptionCheck.renameIfCorrupt(directory.prepareDatabaseFile(RECORD_FILE));
+            recordDatabase = addResource(
+                    SqliteDatabase.open(directory.prepareDatabaseFile(RECORD_FILE), MAX_QUEUED_WRITE_BYTES));
             Path stateFile = directory.prepareDatabaseFile("state.db");
             stateDatabase = addResource(SqliteDatabase.open(stateFile, MAX_QUEUED_WRITE_BYTES));
-            purgeWithdrawnKeys();
+            stateDatabase.purgeDeletedData();
             loop = addResource(new EventLoops(1)).getLoop(0);
             scheduler = addResource(loop.createScheduler());
-            recordStorage = createCoreStorage(recordDatabase);
-            stateStorage = createCoreStorage(stateDatabase);
+            recordStorage = createMonitor(recordDatabase, recordDatabase.createStorage(CORE_NAMESPACE, scheduler));
+            coreStateStorage = stateDatabase.createStorage(CORE_NAMESPACE, scheduler);
+            stateStorage = createMonitor(stateDatabase, coreStateStorage);
             registryStorage = new RollbackDetector(
                     stateDatabase.createStorage(REGISTRY_NAMESPACE, scheduler), stateFile.resolveSibling("."));
             socket = addResource(loop.bind(udpListen));
@@ -88,14 +95,28 @@ final class RouterResources implements AutoCloseable {
         return new RegistrationStore(registryStorage, loop.getCrypto());
     }
 
+    /** Reports whether the registrations and the restrictions of readers are durable. Runs on the loop. */
+    void flushServiceState(Storage.WriteCallback callback) {
+        registryStorage.flush(RegistrationStore.TABLE, durable -> {
+            if (durable) {
+                coreStateStorage.flush(Storage.Table.RESTRICTIONS, callback);
+            } else {
+                callback.handleCompletion(false);
+            }
+        });
+    }
+
     /** Returns what is wrong with the data directory, as sentences for the operator. Runs on the loop. */
     List<String> findProblems() {
         List<String> problems = new ArrayList<>();
-        if (stateStorage.isFailing()) {
+        if (stateStorage.isFailing() || stateDatabase.isFailingOrStalled()) {
             problems.add(
                     "Lookups fail, because state.db cannot be written. Free disk space, or see the log for the cause.");
+        } else if (stateDatabase.isPurgeFailing()) {
+            problems.add(
+                    "Keys of withdrawn services may remain in state.db. Free disk space, or end the process that reads the file.");
         }
-        if (recordStorage.isFailing()) {
+        if (recordStorage.isFailing() || recordDatabase.isFailingOrStalled()) {
             problems.add(
                     "Stores are refused, because records.db cannot be written. Free disk space, or see the log for the cause.");
         }
@@ -114,20 +135,8 @@ final class RouterResources implements AutoCloseable {
         }
     }
 
-    /** A full disk or another process that reads the database must not prevent the start. */
-    private void purgeWithdrawnKeys() {
-        try {
-            stateDatabase.purgeDeletedData();
-        } catch (IOException exception) {
-            LOG.warn("Keys of withdrawn services may remain on disk: {}", exception.getMessage());
-        }
-    }
-
-    private StorageMonitor createCoreStorage(SqliteDatabase database) {
-        return new StorageMonitor(
-                database.createStorage(CORE_NAMESPACE, scheduler),
-                database.createStorage(PROBE_NAMESPACE, scheduler),
-                scheduler);
+    private StorageMonitor createMonitor(SqliteDatabase database, Storage storage) {
+        return new StorageMonitor(storage, database.createStorage(PROBE_NAMESPACE, scheduler), scheduler);
     }
 
     private <T extends AutoCloseable> T addResource(T resource) {

@@ -108,6 +108,7 @@ class RouterHealthTest {
                     "the router is healthy", () -> getProblems(router).isEmpty());
         }
         assertThat(Files.readAllBytes(database)[offset]).isNotEqualTo((byte) 0x55);
+        assertThat(database.resolveSibling("records.db.corrupt")).hasBinaryContent(content);
     }
 
     @Test

@@ -2,7 +2,11 @@ package net.redwater.netdb.core.runtime;
 
 import java.util.function.BiConsumer;
 
-/** Durable key-value tables. Writes to one table are applied in the order of their calls. */
+/**
+ * Durable key-value tables. Writes to one table are applied in the order of their calls. A router's host repeats a failed write or
+ * deletion until it is durable, except a {@link #put} to {@link Table#RECORDS}. Only a stop loses it, or, for {@link Table#RECORDS} and
+ * {@link Table#VERSIONS}, the limit on waiting rows.
+ */
 public interface Storage {
     /** The tables of one router. Their names are part of the stored format. */
     enum Table {
@@ -25,7 +29,7 @@ public interface Storage {
     interface WriteCallback {
         WriteCallback NONE = durable -> {};
 
-        /** {@code durable} is true after a successful fsync, and false if the write failed or was refused. */
+        /** {@code durable} is true after a successful fsync, and false if the first attempt failed or was refused. */
         void handleCompletion(boolean durable);
     }
 

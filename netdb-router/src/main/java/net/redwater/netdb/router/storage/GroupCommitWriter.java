@@ -11,20 +11,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Applies writes in order on its own thread. All that queue up during one commit share the next transaction, so a
  * slow disk raises latency but hardly lowers throughput.
+ *
+ * <p>A write that fails, or finds the queue full, is reported as not durable. Subject to its {@link Write.RetryPolicy}, it then
+ * joins every following transaction until one commits, so no later write becomes durable without it.
  */
 final class GroupCommitWriter {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCommitWriter.class);
     private static final Duration ERROR_LOG_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    /** Longer, because a purge rewrites the whole database. */
+    private static final Duration PURGE_RETRY_INTERVAL = Duration.ofSeconds(5);
+
+    /** A call may have to wait for two commits, so longer ones exceed its 10 s. */
+    private static final Duration STALL_THRESHOLD = Duration.ofSeconds(5);
 
     private interface SqlAction {
         void execute() throws SQLException;
     }
+
+    /** The writes up to {@code sequence} that have had no attempt yet. */
+    private record Batch(List<Write> writes, long sequence, long startNanos, boolean last) {}
 
     private final Path file;
     private final Connection connection;
@@ -34,10 +48,23 @@ final class GroupCommitWriter {
     /** Used only by the writer's thread, and closed with the connection. */
     private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
 
-    // Guarded by this.
-    private List<Write> queue = new ArrayList<>();
+    // Guarded by this. A transaction consists of the failed writes, the queue and the refused writes, in that order.
+    private final List<Write> queue = new ArrayList<>();
+    private final WriteBacklog refusedWrites = new WriteBacklog();
     private int queuedBytes;
     private boolean closed;
+    private long submittedSequence;
+    private long durableSequence;
+    private long droppedWriteCount;
+    private boolean lastCommitFailed;
+    private @Nullable Batch currentBatch;
+
+    // Used only by the writer's thread.
+    private final WriteBacklog failedWrites = new WriteBacklog();
+    private @Nullable DeletedDataPurge pendingPurge;
+    private long nextPurgeTimeNanos;
+
+    private volatile boolean lastPurgeFailed;
 
     /** A full disk fails thousands of commits a second, and logging each would fill it further. */
     private long nextLogTimeNanos = System.nanoTime();
@@ -50,19 +77,40 @@ final class GroupCommitWriter {
                 this::commitUntilClosed, task -> new Thread(task, "netdb-storage-" + file.getFileName()).start());
     }
 
-    /** Queues {@code write}, or fails it at once if the queue is full or closed. Never waits for the disk. */
-    void submit(Write write) {
-        if (!offerWrite(write)) {
+    /** Queues {@code write}, or fails it at once if the queue is full or closed. Returns its sequence number without waiting. */
+    long submit(Write write) {
+        long sequence;
+        boolean queued;
+        synchronized (this) {
+            sequence = ++submittedSequence;
+            queued = offerWrite(write);
+        }
+        if (!queued) {
             write.completionHandler().accept(false);
         }
+        return sequence;
+    }
+
+    synchronized boolean isDurable(long sequence) {
+        return sequence <= durableSequence;
+    }
+
+    synchronized boolean isFailingOrStalled() {
+        return lastCommitFailed
+                || (currentBatch != null && System.nanoTime() - currentBatch.startNanos() > STALL_THRESHOLD.toNanos());
+    }
+
+    boolean isPurgeFailing() {
+        return lastPurgeFailed;
     }
 
     synchronized void discardWrites(Predicate<Write> condition) {
         queue.removeIf(condition);
+        refusedWrites.getWrites().removeIf(condition);
         queuedBytes = queue.stream().mapToInt(Write::estimateBytes).sum();
     }
 
-    /** Refuses further writes and waits until the queued ones are complete. */
+    /** Refuses further writes and waits until the others have had a last attempt. */
     void close() {
         synchronized (this) {
             closed = true;
@@ -72,40 +120,81 @@ final class GroupCommitWriter {
     }
 
     private synchronized boolean offerWrite(Write write) {
-        if (closed || queuedBytes >= maxQueuedBytes) {
+        if (closed) {
+            return false;
+        }
+        notifyAll();
+        if (queuedBytes >= maxQueuedBytes || !refusedWrites.getWrites().isEmpty()) {
+            retainWrite(refusedWrites, write);
             return false;
         }
         queue.add(write);
         queuedBytes += write.estimateBytes();
-        notifyAll();
         return true;
     }
 
-    /** Returns an empty batch only when the writer is closed and drained. */
-    private synchronized List<Write> takeBatch() {
-        while (queue.isEmpty() && !closed) {
+    private synchronized void retainWrite(WriteBacklog backlog, Write write) {
+        if (!backlog.offerWrite(write)) {
+            droppedWriteCount++;
+        }
+    }
+
+    /** Waits for a new write, the time of a retry or the closing. The batch may be empty. */
+    private synchronized Batch takeBatch() {
+        boolean retrying = lastCommitFailed || pendingPurge != null;
+        while (queue.isEmpty() && refusedWrites.getWrites().isEmpty() && !closed) {
             try {
-                wait();
+                wait(retrying ? RETRY_INTERVAL.toMillis() : 0);
             } catch (InterruptedException exception) {
                 closed = true;
             }
+            if (retrying) {
+                break;
+            }
         }
-        List<Write> batch = queue;
-        queue = new ArrayList<>();
+        List<Write> writes = new ArrayList<>(queue);
+        writes.addAll(refusedWrites.getWrites());
+        queue.clear();
+        refusedWrites.getWrites().clear();
         queuedBytes = 0;
-        return batch;
+        currentBatch = new Batch(writes, submittedSequence, System.nanoTime(), closed);
+        return currentBatch;
     }
 
     private void commitUntilClosed() {
-        for (List<Write> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+        boolean finished = false;
+        while (!finished) {
+            Batch batch = takeBatch();
             completeBatch(batch);
+            finished = batch.last();
+        }
+        if (!failedWrites.getWrites().isEmpty()) {
+            LOG.error(
+                    "{} changes are lost, because {} could not be written before it was closed",
+                    failedWrites.getWrites().size(),
+                    file);
         }
     }
 
-    private void completeBatch(List<Write> batch) {
-        boolean durable = tryExecute(() -> commitBatch(batch));
+    private void completeBatch(Batch batch) {
+        List<Write> writes = new ArrayList<>(failedWrites.getWrites());
+        writes.addAll(batch.writes());
+        boolean durable = writes.isEmpty() || tryExecute(() -> commitBatch(writes));
+        if (durable) {
+            failedWrites.getWrites().clear();
+        } else {
+            batch.writes().forEach(write -> retainWrite(failedWrites, write));
+        }
+        long lostWriteCount = recordCommit(batch, durable);
+        if (lostWriteCount > 0) {
+            LOG.error(
+                    "{} changes of versions or deletions of expired records were not written to {}, because over {} were waiting",
+                    lostWriteCount,
+                    file,
+                    WriteBacklog.MAX_ROW_COUNT);
+        }
         List<Write> purgingWrites = new ArrayList<>(0);
-        for (Write write : batch) {
+        for (Write write : writes) {
             if (write.purging()) {
                 purgingWrites.add(write);
             } else {
@@ -113,9 +202,32 @@ final class GroupCommitWriter {
             }
         }
         if (!purgingWrites.isEmpty()) {
-            boolean purged = durable && tryExecute(() -> SqliteSchema.purgeDeletedData(connection));
-            purgingWrites.forEach(write -> write.completionHandler().accept(purged));
+            pendingPurge = new DeletedDataPurge();
+            nextPurgeTimeNanos = System.nanoTime();
         }
+        if (durable && pendingPurge != null && (batch.last() || System.nanoTime() - nextPurgeTimeNanos >= 0)) {
+            executePurge(pendingPurge);
+        }
+        purgingWrites.forEach(write -> write.completionHandler().accept(pendingPurge == null));
+    }
+
+    /** After a successful commit, returns how many writes were dropped since the previous one. */
+    private synchronized long recordCommit(Batch batch, boolean durable) {
+        currentBatch = null;
+        lastCommitFailed = !durable;
+        if (!durable) {
+            return 0;
+        }
+        durableSequence = batch.sequence();
+        long lostWriteCount = droppedWriteCount;
+        droppedWriteCount = 0;
+        return lostWriteCount;
+    }
+
+    private void executePurge(DeletedDataPurge purge) {
+        lastPurgeFailed = !tryExecute(() -> purge.execute(connection));
+        pendingPurge = lastPurgeFailed ? purge : null;
+        nextPurgeTimeNanos = System.nanoTime() + PURGE_RETRY_INTERVAL.toNanos();
     }
 
     private boolean tryExecute(SqlAction action) {

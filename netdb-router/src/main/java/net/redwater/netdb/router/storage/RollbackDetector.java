@@ -82,6 +82,11 @@ public final class RollbackDetector implements ErasableStorage {
         storage.erase(table, key, callback);
     }
 
+    @Override
+    public void flush(Table table, WriteCallback callback) {
+        storage.flush(table, callback);
+    }
+
     private void countChange() {
         long count = ++changeCount;
         storage.put(COUNT_TABLE, COUNT_KEY, new ByteWriter().writeLong(count).toByteArray(), durable -> {

@@ -2,19 +2,20 @@ package net.redwater.netdb.router.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.runtime.Storage;
-import org.slf4j.LoggerFactory;
+import net.redwater.netdb.router.storage.Write.RetryPolicy;
 
 /** One SQLite file that holds the tables of any number of routers, each in its own namespace. Thread-safe. */
 public final class SqliteDatabase implements AutoCloseable {
@@ -27,6 +28,9 @@ public final class SqliteDatabase implements AutoCloseable {
     private static final String DELETE = "DELETE FROM entries WHERE namespace = ? AND table_name = ? AND key = ?";
     private static final String COPY =
             "INSERT INTO entries SELECT ?, table_name, key, value FROM entries WHERE namespace = ?";
+
+    /** Changes nothing, and succeeds once all earlier writes have. */
+    private static final String BARRIER = "DELETE FROM entries WHERE namespace = ? AND 0";
 
     private final Path file;
     private final Connection writeConnection;
@@ -66,19 +70,6 @@ public final class SqliteDatabase implements AutoCloseable {
         }
     }
 
-    /** Like {@link #open(Path, int)}, but empties a corrupt file. For data that can be fetched again. */
-    public static SqliteDatabase openOrReset(Path file, int maxQueuedBytes) throws IOException {
-        if (SqliteSchema.isCorrupt(file)) {
-            LoggerFactory.getLogger(SqliteDatabase.class)
-                    .warn("{} is corrupt, and is replaced with an empty database", file);
-            Files.deleteIfExists(Path.of(file + "-wal"));
-            Files.deleteIfExists(Path.of(file + "-shm"));
-            // Truncating keeps the file's mode.
-            Files.write(file, new byte[0]);
-        }
-        return open(file, maxQueuedBytes);
-    }
-
     /** Returns one router's storage. {@code callbackExecutor} must run tasks in order on that router's thread. */
     public ErasableStorage createStorage(long namespace, Executor callbackExecutor) {
         return new NamespaceStorage(namespace, callbackExecutor);
@@ -87,7 +78,8 @@ public final class SqliteDatabase implements AutoCloseable {
     /** Copies a namespace, as it is after all writes submitted so far, to an unused one. */
     public CompletableFuture<Void> copyNamespace(long sourceNamespace, long targetNamespace) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        writer.submit(new Write(COPY, List.of(targetNamespace, sourceNamespace), result::complete));
+        writer.submit(
+                new Write(COPY, List.of(targetNamespace, sourceNamespace), RetryPolicy.NEVER, false, result::complete));
         return result.thenAccept(durable -> {
             if (!durable) {
                 throw new IllegalStateException(
@@ -101,13 +93,21 @@ public final class SqliteDatabase implements AutoCloseable {
         writer.discardWrites(write -> write.parameters().get(0).equals(namespace));
     }
 
-    /** Completes any {@link ErasableStorage#erase} that a crash interrupted. Must be called before the first write. */
-    public synchronized void purgeDeletedData() throws IOException {
-        try {
-            SqliteSchema.purgeDeletedData(readConnection);
-        } catch (SQLException exception) {
-            throw new IOException("cannot purge deleted data from " + file + ": " + exception.getMessage(), exception);
-        }
+    /** Completes any {@link ErasableStorage#erase} that a crash interrupted. Waits for the first attempt; a failed one is repeated. */
+    public void purgeDeletedData() {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        writer.submit(new Write(BARRIER, List.of(0L), RetryPolicy.NEVER, true, result::complete));
+        result.join();
+    }
+
+    /** Returns whether the last commit failed, or the current one takes too long. */
+    public boolean isFailingOrStalled() {
+        return writer.isFailingOrStalled();
+    }
+
+    /** Returns whether the files may still contain erased entries, because the last attempt to remove them failed. */
+    public boolean isPurgeFailing() {
+        return writer.isPurgeFailing();
     }
 
     /** Commits the queued writes and closes the file. */
@@ -141,6 +141,9 @@ public final class SqliteDatabase implements AutoCloseable {
         private final long namespace;
         private final Executor callbackExecutor;
 
+        /** The sequence number of each table's last write. */
+        private final Map<Table, Long> lastSequences = new ConcurrentHashMap<>();
+
         NamespaceStorage(long namespace, Executor callbackExecutor) {
             this.namespace = namespace;
             this.callbackExecutor = callbackExecutor;
@@ -153,17 +156,59 @@ public final class SqliteDatabase implements AutoCloseable {
 
         @Override
         public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
-            writer.submit(new Write(UPSERT, List.of(namespace, table.name(), key, value), createHandler(callback)));
+            // A record that was not written is refused, and its publisher or another replica sends it again.
+            RetryPolicy policy = table == Table.RECORDS ? RetryPolicy.NEVER : getRetryPolicy(table);
+            submitWrite(
+                    table,
+                    new Write(
+                            UPSERT,
+                            List.of(namespace, table.name(), key, value),
+                            policy,
+                            false,
+                            createHandler(callback)));
         }
 
         @Override
         public void delete(Table table, byte[] key) {
-            writer.submit(new Write(DELETE, List.of(namespace, table.name(), key), durable -> {}));
+            submitWrite(
+                    table,
+                    new Write(
+                            DELETE,
+                            List.of(namespace, table.name(), key),
+                            getRetryPolicy(table),
+                            false,
+                            durable -> {}));
         }
 
         @Override
         public void erase(Table table, byte[] key, WriteCallback callback) {
-            writer.submit(new Write(DELETE, List.of(namespace, table.name(), key), true, createHandler(callback)));
+            submitWrite(
+                    table,
+                    new Write(
+                            DELETE,
+                            List.of(namespace, table.name(), key),
+                            RetryPolicy.ALWAYS,
+                            true,
+                            createHandler(callback)));
+        }
+
+        @Override
+        public void flush(Table table, WriteCallback callback) {
+            if (writer.isDurable(lastSequences.getOrDefault(table, 0L))) {
+                callback.handleCompletion(true);
+            } else {
+                writer.submit(
+                        new Write(BARRIER, List.of(namespace), RetryPolicy.NEVER, false, createHandler(callback)));
+            }
+        }
+
+        private void submitWrite(Table table, Write write) {
+            lastSequences.put(table, writer.submit(write));
+        }
+
+        /** The keys of two tables change with the traffic, so a long failure of the disk would fill the heap with them. */
+        private static RetryPolicy getRetryPolicy(Table table) {
+            return table == Table.RECORDS || table == Table.VERSIONS ? RetryPolicy.WITHIN_LIMIT : RetryPolicy.ALWAYS;
         }
 
         private Consumer<Boolean> createHandler(WriteCallback callback) {

@@ -6,7 +6,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.sqlite.SQLiteConfig;
-import org.sqlite.SQLiteErrorCode;
 
 /** Opens connections, and creates or verifies the file's schema. */
 final class SqliteSchema {
@@ -39,40 +38,13 @@ final class SqliteSchema {
                 statement.execute(CREATE_TABLE);
                 statement.execute("PRAGMA user_version = " + VERSION);
             } else if (version != VERSION) {
-                throw new SQLException(
-                        "schema version is " + version + ", but this release supports version " + VERSION);
+                throw new SQLException("schema version is " + version + ", but this release supports version " + VERSION
+                        + "; a newer release wrote the file, or its header is damaged");
             }
             return connection;
         } catch (SQLException exception) {
             connection.close();
             throw exception;
-        }
-    }
-
-    /**
-     * Removes all copies of deleted rows from the files. {@code secure_delete} misses those in the write-ahead log, and
-     * those that remain in a page after their row was moved to another page.
-     */
-    static void purgeDeletedData(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("VACUUM");
-            try (ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(TRUNCATE)")) {
-                if (!row.next() || row.getInt("busy") != 0) {
-                    throw new SQLException("another process is reading the write-ahead log, so it cannot be truncated");
-                }
-            }
-        }
-    }
-
-    /** Reads the whole file. Any other failure gives false, so that a full disk or a newer schema discards nothing. */
-    static boolean isCorrupt(Path file) {
-        try (Connection connection = openConnection(file);
-                Statement statement = connection.createStatement();
-                ResultSet row = statement.executeQuery("PRAGMA integrity_check(1)")) {
-            return !row.next() || !row.getString(1).equals("ok");
-        } catch (SQLException exception) {
-            return exception.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
-                    || exception.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code;
         }
     }
 

@@ -6,14 +6,28 @@ import java.util.function.Consumer;
 /**
  * One queued SQL statement.
  *
- * @param purging whether it is complete only after {@link SqliteSchema#purgeDeletedData}
- * @param completionHandler called once: with true after the commit's fsync, with false if it may not be durable
+ * @param parameters for a change of one row, they start with its namespace, table name and key
+ * @param purging whether it is complete only after a {@link DeletedDataPurge}
+ * @param completionHandler called once: with true after the commit's fsync, with false if it may not be durable yet
  */
-record Write(String sql, List<Object> parameters, boolean purging, Consumer<Boolean> completionHandler) {
+record Write(
+        String sql,
+        List<Object> parameters,
+        RetryPolicy retryPolicy,
+        boolean purging,
+        Consumer<Boolean> completionHandler) {
     private static final int OVERHEAD_BYTES = 256;
 
-    Write(String sql, List<Object> parameters, Consumer<Boolean> completionHandler) {
-        this(sql, parameters, false, completionHandler);
+    /** Whether a failed or refused write is repeated. */
+    enum RetryPolicy {
+        NEVER,
+        /** Unless the {@link WriteBacklog} is full. */
+        WITHIN_LIMIT,
+        ALWAYS
+    }
+
+    Write withoutHandler() {
+        return new Write(sql, parameters, retryPolicy, purging, durable -> {});
     }
 
     /** Estimates the heap that this write holds while it is queued. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.runtime.Storage.Table;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.router.LoopbackNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,13 +140,105 @@ class SqliteDatabaseTest {
     @Test
     void reportsFailedCommitAndRecovers() throws SQLException {
         // Like a full disk, this makes SQLite roll the transaction back by itself.
-        executeSql(
+        WriteFault.executeSql(
+                file,
                 "CREATE TRIGGER failure BEFORE INSERT ON entries BEGIN SELECT RAISE(ROLLBACK, 'expected by this test'); END");
         assertThat(putRecord(1, 10).join()).isFalse();
 
-        executeSql("DROP TRIGGER failure");
+        WriteFault.executeSql(file, "DROP TRIGGER failure");
         assertThat(putRecord(2, 20).join()).isTrue();
         assertThat(loadTable(1, Table.RECORDS)).isEqualTo(Map.of(2, 20));
+    }
+
+    @Test
+    void repeatsTheLatestFailedChangeOfEachRowWithoutFurtherWrites() throws SQLException {
+        putState(1, 10);
+        putState(2, 20);
+        assertThat(flushTable(Table.ROUTER_STATE)).isTrue();
+        WriteFault fault = new WriteFault(file);
+        putState(3, 30);
+        storage.delete(Table.ROUTER_STATE, new byte[] {2});
+        assertThat(eraseKey(new byte[] {1})).isFalse();
+        putState(2, 21);
+        putState(3, 31);
+        assertThat(flushTable(Table.ROUTER_STATE)).isFalse();
+        assertThat(flushTable(Table.RESTRICTIONS)).isTrue();
+        assertThat(database.isFailingOrStalled()).isTrue();
+
+        fault.close();
+
+        LoopbackNetwork.waitUntil("a retry succeeds", () -> !database.isFailingOrStalled());
+        assertThat(loadTable(1, Table.ROUTER_STATE)).isEqualTo(Map.of(2, 21, 3, 31));
+    }
+
+    @Test
+    void repeatsFailedWriteOnClose() throws Exception {
+        WriteFault fault = new WriteFault(file);
+        putState(1, 10);
+        assertThat(flushTable(Table.ROUTER_STATE)).isFalse();
+        fault.close();
+
+        database.close();
+
+        database = SqliteDatabase.open(file);
+        assertThat(loadTable(1, Table.ROUTER_STATE)).isEqualTo(Map.of(1, 10));
+    }
+
+    @Test
+    void keepsDeletionsThatExceedTheQueueLimit() throws Exception {
+        for (int key = 0; key < 120; key++) {
+            assertThat(putRecord(key, 0).join()).isTrue();
+        }
+        // The callback occupies the writer's thread, so that the queue fills.
+        CompletableFuture<Boolean> submitted = new CompletableFuture<>();
+        storage.put(Table.ROUTER_STATE, new byte[1], new byte[1], durable -> {
+            IntStream.range(0, 120).forEach(key -> storage.delete(Table.RECORDS, new byte[] {(byte) key}));
+            submitted.complete(durable);
+        });
+        assertThat(submitted.join()).isTrue();
+
+        database.close();
+
+        database = SqliteDatabase.open(file);
+        assertThat(loadTable(1, Table.RECORDS)).isEmpty();
+    }
+
+    @Test
+    void fullBacklogDropsOnlyVersionsAndRecordDeletions() throws Exception {
+        CompletableFuture<Boolean> submitted = new CompletableFuture<>();
+        storage.put(Table.MEMBERSHIP, new byte[1], new byte[1], durable -> {
+            for (int key = 0; key < WriteBacklog.MAX_ROW_COUNT + 100; key++) {
+                storage.delete(Table.VERSIONS, new ByteWriter().writeLong(key).toByteArray());
+            }
+            storage.put(Table.VERSIONS, new byte[1], new byte[1], Storage.WriteCallback.NONE);
+            putState(1, 10);
+            submitted.complete(durable);
+        });
+        assertThat(submitted.join()).isTrue();
+
+        database.close();
+
+        database = SqliteDatabase.open(file);
+        assertThat(loadTable(1, Table.VERSIONS)).isEmpty();
+        assertThat(loadTable(1, Table.ROUTER_STATE)).isEqualTo(Map.of(1, 10));
+    }
+
+    @Test
+    void completesErasureOnceTheBlockingReaderHasEnded() throws Exception {
+        byte[] key = "a private key".getBytes(StandardCharsets.US_ASCII);
+        storage.put(Table.ROUTER_STATE, key, new byte[1], Storage.WriteCallback.NONE);
+        assertThat(flushTable(Table.ROUTER_STATE)).isTrue();
+        try (Connection connection = SqliteSchema.openConnection(file);
+                Statement statement = connection.createStatement()) {
+            assertThat(statement.executeQuery("SELECT * FROM entries").next()).isTrue();
+            assertThat(eraseKey(key)).isFalse();
+            assertThat(database.isPurgeFailing()).isTrue();
+        }
+
+        LoopbackNetwork.waitUntil("the purge succeeds", () -> !database.isPurgeFailing());
+
+        assertThat(DatabaseFiles.readContents(file).contains(DatabaseFiles.toText(key)))
+                .isFalse();
     }
 
     @Test
@@ -160,7 +255,7 @@ class SqliteDatabaseTest {
 
     @Test
     void refusesNewerSchemaAndForeignFile() throws Exception {
-        executeSql("PRAGMA user_version = 2");
+        WriteFault.executeSql(file, "PRAGMA user_version = 2");
         Path foreignFile = Files.writeString(file.resolveSibling("text.db"), "text".repeat(100));
 
         assertThatThrownBy(() -> SqliteDatabase.open(file))
@@ -177,6 +272,16 @@ class SqliteDatabaseTest {
         return durable;
     }
 
+    private void putState(int key, int value) {
+        storage.put(Table.ROUTER_STATE, new byte[] {(byte) key}, new byte[] {(byte) value}, Storage.WriteCallback.NONE);
+    }
+
+    private boolean flushTable(Table table) {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        storage.flush(table, durable::complete);
+        return durable.join();
+    }
+
     private boolean eraseKey(byte[] key) {
         CompletableFuture<Boolean> erased = new CompletableFuture<>();
         storage.erase(Table.ROUTER_STATE, key, erased::complete);
@@ -188,12 +293,5 @@ class SqliteDatabaseTest {
         database.createStorage(namespace, Runnable::run)
                 .load(table, (key, value) -> entries.put((int) key[0], (int) value[0]));
         return entries;
-    }
-
-    private void executeSql(String sql) throws SQLException {
-        try (Connection connection = SqliteSchema.openConnection(file);
-                Statement statement = connection.createStatement()) {
-            statement.execute(sql);
-        }
     }
 }
