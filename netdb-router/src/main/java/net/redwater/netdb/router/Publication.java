@@ -12,18 +12,21 @@ import net.redwater.netdb.core.record.ServiceRecord;
  */
 public final class Publication implements AutoCloseable {
     private final CallDispatcher dispatcher;
+    private final DurabilityGate gate;
     private final ServicePublisher publisher;
     private final HostRole role;
     private final CompletableFuture<PublishResult> firstResult;
 
     Publication(
             CallDispatcher dispatcher,
+            DurabilityGate gate,
             ServicePublisher publisher,
             ServiceRecord record,
             HostRole role,
             ReaderPolicy policy) {
         this.role = role;
         this.dispatcher = dispatcher;
+        this.gate = gate;
         this.publisher = publisher;
         this.firstResult = update(record, policy);
     }
@@ -57,7 +60,8 @@ public final class Publication implements AutoCloseable {
         Objects.requireNonNull(timeout, "timeout");
         Objects.requireNonNull(record, "record");
         Objects.requireNonNull(policy, "policy");
-        return dispatcher.submitPublish(callback -> publisher.keepAlive(record, role, policy, callback), timeout);
+        return dispatcher.submitPublish(
+                callback -> publisher.keepAlive(record, role, policy, gate.guardCall(callback)), timeout);
     }
 
     /**
@@ -71,7 +75,7 @@ public final class Publication implements AutoCloseable {
     /** After {@code timeout} the result is {@link Failure.Unavailable}, but the withdrawal continues and may still be saved. */
     public CompletableFuture<PublishResult> withdraw(CallTimeout timeout) {
         Objects.requireNonNull(timeout, "timeout");
-        return dispatcher.submitPublish(publisher::withdraw, timeout);
+        return dispatcher.submitPublish(callback -> publisher.withdraw(gate.guardCall(callback)), timeout);
     }
 
     /** Stops republishing and releases the tunnels. The last saved version can be found until it expires. */

@@ -62,6 +62,7 @@ public final class Router implements AutoCloseable {
     private final OperationMetrics operationMetrics;
     private final Monitor monitor;
     private final PublisherTable publishers;
+    private final DurabilityGate durabilityGate;
     private final ServiceRegistry services;
     private final RouterOptions options;
     private final SampleDispatcher samples;
@@ -95,8 +96,15 @@ public final class Router implements AutoCloseable {
                 environment, this::createStatus, socket::getTraffic, this::countServices, operationMetrics);
         monitor = new Monitor(operationMetrics, () -> dispatcher.submitQuery(sampler::takeSnapshot));
         publishers = new PublisherTable(node::createPublisher, environment.scheduler());
+        durabilityGate = new DurabilityGate(environment.scheduler(), resources::flushServiceState);
         services = new ServiceRegistry(
-                dispatcher, node.getClock(), resources.createRegistrationStore(), this::createPublisher);
+                dispatcher,
+                node.getClock(),
+                environment.scheduler(),
+                network.parameters(),
+                durabilityGate,
+                resources.createRegistrationStore(),
+                this::createPublisher);
         options = new RouterOptions(dispatcher, environment, node::setOptions);
         samples = new SampleDispatcher(dispatcher, node);
         socket.setReceiver(node::handleDatagram);
@@ -198,7 +206,9 @@ public final class Router implements AutoCloseable {
         Objects.requireNonNull(observer, "observer");
         return new Publication(
                 dispatcher,
-                createPublisher(service, new AsyncObserver(observer, dispatcher::runCallback)),
+                durabilityGate,
+                createPublisher(
+                        service, durabilityGate.guardObserver(new AsyncObserver(observer, dispatcher::runCallback))),
                 record,
                 role,
                 policy);
@@ -222,7 +232,8 @@ public final class Router implements AutoCloseable {
         Objects.requireNonNull(policy, "policy");
         Objects.requireNonNull(record, "record");
         ServicePublisher publisher = createPublisher(service, PublicationObserver.NONE);
-        return dispatcher.submitPublish(callback -> publisher.publishOnce(record, policy, callback), timeout);
+        return dispatcher.submitPublish(
+                callback -> publisher.publishOnce(record, policy, durabilityGate.guardCall(callback)), timeout);
     }
 
     /** Withdraws the record that any host has published for {@code service}, unless this router republishes it. */
@@ -233,7 +244,9 @@ public final class Router implements AutoCloseable {
     /** After {@code timeout} the result is {@link Failure.Unavailable}, but the withdrawal continues and may still be saved. */
     public CompletableFuture<PublishResult> withdraw(ServiceIdentity service, CallTimeout timeout) {
         Objects.requireNonNull(timeout, "timeout");
-        return dispatcher.submitPublish(createPublisher(service, PublicationObserver.NONE)::withdrawOnce, timeout);
+        ServicePublisher publisher = createPublisher(service, PublicationObserver.NONE);
+        return dispatcher.submitPublish(
+                callback -> publisher.withdrawOnce(durabilityGate.guardCall(callback)), timeout);
     }
 
     /** Returns the services that this router republishes across its restarts. */

@@ -11,12 +11,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordValidator;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.Scheduler;
+import net.redwater.netdb.core.runtime.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +31,17 @@ import org.jspecify.annotations.Nullable;
  * they are unregistered.
  */
 public final class ServiceRegistry {
-    private static final Failure NOT_DURABLE = new Failure.Unavailable(
-            "the change could not be completed in the data directory: a restart may undo it, and a withdrawn key may remain there");
-
+    private static final Failure READERS_WIDENED =
+            new Failure.Rejected(RejectionReason.READERS_WIDENED.getDescription());
+    private static final Failure KEY_RETIRED =
+            new Failure.Rejected(RejectionReason.DELEGATION_SUPERSEDED.getDescription());
     private static final Failure NOT_LIVE = new Failure.Unavailable("the saved record may have expired");
 
     private final CallDispatcher dispatcher;
     private final Clock clock;
+    private final NetworkParameters parameters;
+    private final DurabilityGate gate;
+    private final RegistrationQueue queue;
     private final RegistrationStore store;
     private final BiFunction<ServiceIdentity, PublicationObserver, ServicePublisher> publisherFactory;
 
@@ -40,10 +51,16 @@ public final class ServiceRegistry {
     ServiceRegistry(
             CallDispatcher dispatcher,
             Clock clock,
+            Scheduler scheduler,
+            NetworkParameters parameters,
+            DurabilityGate gate,
             RegistrationStore store,
             BiFunction<ServiceIdentity, PublicationObserver, ServicePublisher> publisherFactory) {
         this.dispatcher = dispatcher;
         this.clock = clock;
+        this.parameters = parameters;
+        this.gate = gate;
+        queue = new RegistrationQueue(scheduler);
         this.store = store;
         this.publisherFactory = publisherFactory;
     }
@@ -58,7 +75,8 @@ public final class ServiceRegistry {
      * fails that publish, the service stays registered and the router keeps retrying. A replaced key is erased from disk.
      *
      * <p>It is rejected if it would replace a delegation with an older one or the master key, or if {@code record} has
-     * more readers than the registered one. If it has more than another host's, it is registered but not published.
+     * more readers than the registered one. If it has more than another host's, it is registered but not published. No other
+     * rejection changes anything.
      */
     public CompletableFuture<PublishResult> register(ServiceIdentity service, ServiceRecord record, HostRole role) {
         return register(service, record, role, ReaderPolicy.KEEP_RESTRICTION);
@@ -79,7 +97,7 @@ public final class ServiceRegistry {
                 Objects.requireNonNull(service, "service"),
                 Objects.requireNonNull(record, "record"),
                 Objects.requireNonNull(role, "role"));
-        return dispatcher.submitPublish(callback -> putRegistration(row, policy, callback), timeout);
+        return dispatcher.submitPublish(callback -> new RegisterCall(row, policy, timeout, callback).start(), timeout);
     }
 
     /**
@@ -91,15 +109,18 @@ public final class ServiceRegistry {
         return dispatcher
                 .<Supplier<Boolean>>submitOperation(
                         callback -> {
+                            DurabilityGate.Call call =
+                                    gate.startCall(failure -> callback.accept(throwFailure(failure)));
+                            queue.abortRequests(address);
                             Registration registration = registrations.remove(address);
                             if (registration == null) {
-                                callback.accept(() -> false);
+                                call.finishWhenDurable(() -> callback.accept(() -> false));
                                 return;
                             }
                             registration.publisher.close();
                             store.delete(
                                     registration.row.service(),
-                                    durable -> callback.accept(durable ? () -> true : throwFailure(NOT_DURABLE)));
+                                    durable -> call.finishIfDurable(durable, () -> callback.accept(() -> true)));
                         },
                         ServiceRegistry::throwFailure)
                 .thenApply(Supplier::get);
@@ -135,28 +156,6 @@ public final class ServiceRegistry {
                 .forEach(row -> new Registration(row).publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {}));
     }
 
-    private void putRegistration(RegistrationStore.Row row, ReaderPolicy policy, Consumer<PublishResult> callback) {
-        Registration existing = registrations.get(row.service().address());
-        boolean sameKey = existing != null
-                && Arrays.equals(existing.row.service().seed(), row.service().seed());
-        Registration registration = existing != null && sameKey ? existing : new Registration(row);
-        Optional<Failure> rejection = registration
-                .publisher
-                .findRejection(row.record())
-                .or(() -> existing == null ? Optional.empty() : findDowngrade(existing.row, row, policy));
-        if (rejection.isEmpty() && existing != null && !sameKey) {
-            existing.publisher.close();
-        }
-        rejection.or(registration.publisher::acquireOwnership).ifPresentOrElse(callback, () -> {
-            PendingChange change = new PendingChange(callback, existing == null || sameKey ? 1 : 2);
-            store.put(row, change::handleWrite);
-            if (existing != null && !sameKey) {
-                store.delete(existing.row.service(), change::handleWrite);
-            }
-            registration.publishRecord(row, policy, change::handleResult);
-        });
-    }
-
     /** An update that names an outdated key file or omits the clients is usually a mistake, which must not take effect. */
     private static Optional<Failure> findDowngrade(
             RegistrationStore.Row previous, RegistrationStore.Row next, ReaderPolicy policy) {
@@ -175,20 +174,141 @@ public final class ServiceRegistry {
     }
 
     private void removeRegistration(ServiceAddress address, Consumer<Optional<PublishResult>> callback) {
+        queue.abortRequests(address);
         Registration registration = registrations.remove(address);
         if (registration == null) {
-            callback.accept(Optional.empty());
+            // It may have been removed only in memory.
+            gate.startCall(failure -> callback.accept(Optional.of(failure)))
+                    .finishWhenDurable(() -> callback.accept(Optional.empty()));
             return;
         }
-        PendingChange change = new PendingChange(result -> callback.accept(Optional.of(result)), 1);
-        store.delete(registration.row.service(), change::handleWrite);
+        PendingChange change = new PendingChange(gate.guardCall(result -> callback.accept(Optional.of(result))));
+        store.delete(registration.row.service(), change.addWrite());
         registration.publisher.withdraw(change::handleResult);
         registration.publisher.close();
+    }
+
+    /** One call of {@link #register}. It is validated before it changes anything. */
+    private final class RegisterCall implements RegistrationQueue.Request {
+        private final RegistrationStore.Row row;
+        private final ServiceAddress address;
+        private final ReaderPolicy policy;
+        private final long timeoutMillis;
+        private final long startMillis = clock.getMonotonicMillis();
+        private final PendingChange change;
+
+        RegisterCall(
+                RegistrationStore.Row row, ReaderPolicy policy, CallTimeout timeout, Consumer<PublishResult> callback) {
+            this.row = row;
+            this.policy = policy;
+            address = row.service().address();
+            timeoutMillis = timeout.getDuration().toMillis();
+            change = new PendingChange(gate.guardCall(callback));
+        }
+
+        /** Half of the timeout is left for the write and the publish. */
+        void start() {
+            queue.submitRequest(address, this, timeoutMillis / 2);
+        }
+
+        /** A lookup waits for a verified clock, and shows whether another host has retired the new key. */
+        @Override
+        public Optional<Cancellable> startLookup(Runnable callback) {
+            Registration existing = registrations.get(address);
+            return existing != null
+                            && (!clock.isVerified()
+                                    || (row.service().delegation() != null && !hasSameKey(existing.row)))
+                            && findConflict(existing).isEmpty()
+                    ? Optional.of(existing.publisher.refreshVersionFloor(callback))
+                    : Optional.empty();
+        }
+
+        @Override
+        public void abort() {
+            change.handleResult(new Failure.Unavailable("a later call unregistered the service"));
+        }
+
+        @Override
+        public void execute() {
+            Registration existing = registrations.get(address);
+            RegistrationStore.Row previous = existing == null ? null : existing.row;
+            boolean sameKey = hasSameKey(previous);
+            Registration registration = existing != null && sameKey ? existing : new Registration(row);
+            Optional<Failure> failure = registration
+                    .publisher
+                    .findRejection(row.record())
+                    .or(() -> existing == null
+                            ? Optional.empty()
+                            : findConflict(existing).or(this::findUnverifiedRejection));
+            if (failure.isEmpty() && existing != null && !sameKey) {
+                existing.publisher.close();
+            }
+            failure.or(registration.publisher::acquireOwnership).ifPresentOrElse(change::handleResult, () -> {
+                store.put(row, change.addWrite());
+                if (previous != null && !sameKey) {
+                    store.delete(previous.service(), change.addWrite());
+                }
+                registration.lastCall = this;
+                registration.publishRecord(
+                        row,
+                        policy,
+                        result -> change.handleResult(
+                                result instanceof Failure.Rejected rejection && !rejection.equals(READERS_WIDENED)
+                                        ? handleLateRejection(registration, previous, rejection)
+                                        : result));
+            });
+        }
+
+        private boolean hasSameKey(RegistrationStore.@Nullable Row other) {
+            return other != null
+                    && Arrays.equals(other.service().seed(), row.service().seed());
+        }
+
+        private Optional<Failure> findConflict(Registration existing) {
+            Delegation delegation = row.service().delegation();
+            boolean retired = delegation != null && delegation.getMaxVersion() < existing.publisher.getVersionFloor();
+            return findDowngrade(existing.row, row, policy)
+                    .or(() -> retired ? Optional.of(KEY_RETIRED) : Optional.empty());
+        }
+
+        /** An unverified clock proves no rejection, but a probable one must not replace a working registration. */
+        private Optional<Failure> findUnverifiedRejection() {
+            return Optional.ofNullable(RecordValidator.findPublishRejection(
+                            parameters, row.service(), row.record(), clock.getWallTimeMillis()))
+                    .map(reason -> new Failure.Unavailable(
+                            "the registration is unchanged, because this router's unverified clock shows that "
+                                    + reason.getDescription()));
+        }
+
+        /**
+         * Undoes a change that only its publish has shown to be invalid, and returns the call's result. The previous key and readers never
+         * publish again, since the update may have been meant to exclude them; such an update stays, and is not reported as rejected.
+         */
+        private Failure handleLateRejection(
+                Registration registration, RegistrationStore.@Nullable Row previous, Failure rejection) {
+            boolean reversible = registration.lastCall == this
+                    && registrations.get(address) == registration
+                    && clock.getMonotonicMillis() - startMillis < timeoutMillis;
+            if (reversible && previous == null) {
+                registrations.remove(address);
+                registration.publisher.close();
+                store.delete(row.service(), change.addWrite());
+                return rejection;
+            }
+            if (reversible && previous != null && hasSameKey(previous) && rejection.equals(KEY_RETIRED)) {
+                registration.row = previous;
+                store.put(previous, change.addWrite());
+                return rejection;
+            }
+            return new Failure.Unavailable(
+                    "the change was registered, but cannot be published: " + rejection.message());
+        }
     }
 
     private final class Registration implements PublicationObserver {
         private final ServicePublisher publisher;
         private RegistrationStore.Row row;
+        private @Nullable RegisterCall lastCall;
         private Optional<PublishResult> lastResult = Optional.empty();
 
         Registration(RegistrationStore.Row row) {
@@ -231,15 +351,18 @@ public final class ServiceRegistry {
         private boolean durable = true;
         private @Nullable PublishResult result;
 
-        PendingChange(Consumer<PublishResult> callback, int writeCount) {
-            pendingWriteCount = writeCount;
+        PendingChange(Consumer<PublishResult> callback) {
             this.callback = callback;
         }
 
-        void handleWrite(boolean writeDurable) {
-            durable &= writeDurable;
-            pendingWriteCount--;
-            reportIfComplete();
+        /** Returns the callback of a further write, which must be added before the result. */
+        Storage.WriteCallback addWrite() {
+            pendingWriteCount++;
+            return writeDurable -> {
+                durable &= writeDurable;
+                pendingWriteCount--;
+                reportIfComplete();
+            };
         }
 
         void handleResult(PublishResult publishResult) {
@@ -249,7 +372,7 @@ public final class ServiceRegistry {
 
         private void reportIfComplete() {
             if (pendingWriteCount == 0 && result != null) {
-                callback.accept(durable ? result : NOT_DURABLE);
+                callback.accept(durable ? result : DurabilityGate.NOT_DURABLE);
             }
         }
     }

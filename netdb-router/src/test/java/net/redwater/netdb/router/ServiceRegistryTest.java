@@ -1,0 +1,253 @@
+package net.redwater.netdb.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.config.ClientKeyFile;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.storage.DatabaseFiles;
+import net.redwater.netdb.router.storage.WriteFault;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a call reports about a service still holds after a failed write or a restart, and a rejected call changes nothing. */
+@Timeout(120)
+class ServiceRegistryTest {
+    @TempDir
+    private static Path directory;
+
+    private static LoopbackNetwork network;
+    private static int hostCount;
+
+    private String hostName;
+    private Router host;
+    private Path stateFile;
+    private ServiceIdentity master;
+    private ServiceIdentity delegated;
+
+    @BeforeAll
+    static void startNetwork() throws IOException {
+        network = new LoopbackNetwork(directory);
+    }
+
+    @AfterAll
+    static void stopNetwork() {
+        network.close();
+    }
+
+    @BeforeEach
+    void startHost() throws IOException {
+        hostName = "host" + hostCount++;
+        host = network.startRouter(hostName);
+        stateFile = directory.resolve(hostName).resolve("state.db");
+        master = ServiceKeyFile.create(directory.resolve(hostName + ".key"));
+        delegated = master.delegate(
+                new StandardCryptoSuite(),
+                Instant.now().minusSeconds(60),
+                Instant.now().plusSeconds(3600));
+        waitUntilHealthy();
+    }
+
+    @AfterEach
+    void stopHost() {
+        host.close();
+    }
+
+    @Test
+    void failedKeyReplacementIsCompletedOnceWritesSucceed() throws Exception {
+        assertSaved(registerService(master, 1));
+        WriteFault fault = new WriteFault(stateFile);
+        assertThat(registerService(delegated, 2)).isEqualTo(DurabilityGate.NOT_DURABLE);
+        fault.close();
+        waitUntilHealthy();
+
+        host.close();
+        assertThat(DatabaseFiles.toText(Files.readAllBytes(stateFile)).contains(DatabaseFiles.toText(master.seed())))
+                .as("state.db has the replaced key")
+                .isFalse();
+        restartHost();
+        assertRegistered(delegated, 2);
+    }
+
+    @Test
+    void noRetryOfAWithdrawalSucceedsUntilItsErasureIsDurable() throws Exception {
+        assertSaved(registerService(master, 1));
+        WriteFault fault = new WriteFault(stateFile);
+
+        assertThat(host.getServices().unregister(master.address()).join()).contains(DurabilityGate.NOT_DURABLE);
+        assertThat(host.getServices().unregister(master.address()).join()).contains(DurabilityGate.NOT_DURABLE);
+        assertThat(host.withdraw(master).join()).isEqualTo(DurabilityGate.NOT_DURABLE);
+        assertThat(host.getStatus().join().problems())
+                .anyMatch(problem -> problem.contains("state.db cannot be written"));
+
+        fault.close();
+        assertSaved(host.withdraw(master).join());
+        restartHost();
+        assertThat(host.getServices().list().join()).isEmpty();
+    }
+
+    @Test
+    void restrictedPublishIsNotSavedUntilItsRestrictionIsDurable() throws Exception {
+        ServiceRecord privateRecord =
+                createRecord(1).withAuthorizedClients(List.of(ClientKeyFile.create(directory.resolve("client.key"))));
+        CompletableFuture<PublishResult> observedResult = new CompletableFuture<>();
+        PublicationObserver observer = new PublicationObserver() {
+            @Override
+            public void handleResult(PublishResult result) {
+                observedResult.complete(result);
+            }
+        };
+        WriteFault fault = new WriteFault(stateFile);
+        try (Publication publication = host.publish(master, privateRecord, observer)) {
+            assertThat(publication.getFirstResult().join()).isEqualTo(DurabilityGate.NOT_DURABLE);
+            assertThat(observedResult.join()).isEqualTo(DurabilityGate.NOT_DURABLE);
+        }
+        fault.close();
+        assertSaved(host.withdraw(master).join());
+
+        restartHost();
+
+        assertRejected(host.publishOnce(master, createRecord(2)).join(), RejectionReason.READERS_WIDENED);
+    }
+
+    @Test
+    void keyThatThisHostRetiredDoesNotReplaceTheRegistration() throws IOException {
+        assertSaved(host.withdraw(master).join());
+        assertSaved(registerService(master, 1));
+
+        assertRejected(registerService(delegated, 2), RejectionReason.DELEGATION_SUPERSEDED);
+
+        assertRegistered(master, 1);
+        restartHost();
+        assertRegistered(master, 1);
+    }
+
+    @Test
+    void keyThatAnotherHostRetiredDoesNotReplaceTheRegistration() {
+        assertSaved(registerService(master, 1));
+        withdrawOnOtherHost();
+
+        assertRejected(registerService(delegated, 2), RejectionReason.DELEGATION_SUPERSEDED);
+
+        assertRegistered(master, 1);
+    }
+
+    @Test
+    void updateWithTheRegisteredButRetiredKeyChangesNothing() throws IOException {
+        assertSaved(registerService(delegated, 1));
+        withdrawOnOtherHost();
+
+        assertRejected(registerService(delegated, 2), RejectionReason.DELEGATION_SUPERSEDED);
+
+        assertRegistered(delegated, 1);
+        restartHost();
+        assertRegistered(delegated, 1);
+    }
+
+    @Test
+    void rejectedFirstRegistrationIsNotKept() throws IOException {
+        withdrawOnOtherHost();
+
+        assertRejected(registerService(delegated, 1), RejectionReason.DELEGATION_SUPERSEDED);
+
+        assertThat(host.getServices().list().join()).isEmpty();
+        restartHost();
+        assertThat(host.getServices().list().join()).isEmpty();
+    }
+
+    @Test
+    void updatesKeepTheirOrderWhileANewKeyIsValidated() {
+        assertSaved(registerService(master, 1));
+
+        CompletableFuture<PublishResult> keyChange = host.getServices().register(delegated, createRecord(2));
+        CompletableFuture<PublishResult> outdatedUpdate = host.getServices().register(master, createRecord(3));
+
+        assertSaved(keyChange.join());
+        assertThat(outdatedUpdate.join()).isInstanceOf(Failure.Rejected.class);
+        assertRegistered(delegated, 2);
+    }
+
+    @Test
+    void expiredUpdateChangesNothingWhileTheClockIsUnverified() throws IOException {
+        host.close();
+        try (LoopbackNetwork stoppedNetwork = new LoopbackNetwork(directory.resolve("stopped"))) {
+            stoppedNetwork.getFounders().forEach(Router::close);
+            host = stoppedNetwork.startRouter(hostName);
+            ServiceRecord expiredRecord =
+                    new ServiceRecord(List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 3, 1_000_000)), Map.of());
+
+            for (ServiceRecord record : List.of(createRecord(1), createRecord(2), expiredRecord)) {
+                assertThat(host.getServices()
+                                .register(
+                                        master,
+                                        record,
+                                        HostRole.PRIMARY,
+                                        ReaderPolicy.KEEP_RESTRICTION,
+                                        CallTimeout.parse("1ms"))
+                                .join())
+                        .isInstanceOf(Failure.Unavailable.class);
+            }
+            assertThat(host.getServices().register(master, expiredRecord).join())
+                    .isInstanceOf(Failure.Unavailable.class);
+
+            assertRegistered(master, 2);
+        }
+    }
+
+    private static ServiceRecord createRecord(int tunnelId) {
+        return new ServiceRecord(
+                List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), tunnelId, EntryPoint.RECORD_EXPIRY)), Map.of());
+    }
+
+    private PublishResult registerService(ServiceIdentity key, int tunnelId) {
+        return host.getServices().register(key, createRecord(tunnelId)).join();
+    }
+
+    private void withdrawOnOtherHost() {
+        assertSaved(network.getFounders().get(0).withdraw(master).join());
+    }
+
+    private void restartHost() throws IOException {
+        host.close();
+        host = network.startRouter(hostName);
+    }
+
+    private void waitUntilHealthy() {
+        LoopbackNetwork.waitUntil(
+                "the host is healthy", () -> host.getStatus().join().isHealthy());
+    }
+
+    private void assertRegistered(ServiceIdentity key, int tunnelId) {
+        assertThat(host.getServices().list().join()).singleElement().satisfies(service -> {
+            assertThat(service.record()).isEqualTo(createRecord(tunnelId));
+            assertThat(service.delegationExpiresAt().isPresent()).isEqualTo(key.delegation() != null);
+        });
+    }
+
+    private static void assertSaved(PublishResult result) {
+        assertThat(result).isInstanceOf(PublishResult.Saved.class);
+    }
+
+    private static void assertRejected(PublishResult result, RejectionReason reason) {
+        assertThat(result).isEqualTo(new Failure.Rejected(reason.getDescription()));
+    }
+}
