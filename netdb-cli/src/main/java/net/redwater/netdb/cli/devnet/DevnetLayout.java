@@ -66,9 +66,10 @@ public record DevnetLayout(Path directory, int floodfillCount, int routerCount) 
                 founders.add(Contact.of(dataDirectory.loadIdentity(), endpoint));
             }
         }
-        NetworkFile.write(networkFile, options.createNetwork(founders, false));
+        NetworkDefinition network = options.createNetwork(founders, false);
+        NetworkFile.write(networkFile, network);
         for (Path dataDirectory : getDataDirectories()) {
-            Files.copy(networkFile, new DataDirectory(dataDirectory).getNetworkFile());
+            NetworkFile.write(new DataDirectory(dataDirectory).getNetworkFile(), network);
         }
     }
 

@@ -33,7 +33,7 @@ public final class DataDirectory {
     public void initialize(RouterConfig config) throws IOException {
         createMissingSecrets();
         if (Files.notExists(getConfigFile())) {
-            Files.writeString(getConfigFile(), RouterConfigFile.formatConfig(config));
+            PrivateFiles.createPublicFile(getConfigFile(), RouterConfigFile.formatConfig(config));
         }
     }
 

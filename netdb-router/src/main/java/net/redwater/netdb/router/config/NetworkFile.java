@@ -1,9 +1,7 @@
 package net.redwater.netdb.router.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
@@ -32,7 +30,7 @@ public final class NetworkFile {
     public static void write(Path file, NetworkDefinition network) throws IOException {
         String text = formatDefinition(network);
         TomlFile.parse(file.toString(), text, NetworkFileMapper::mapDefinition);
-        Files.writeString(file, text, StandardOpenOption.CREATE_NEW);
+        PrivateFiles.createPublicFile(file, text);
     }
 
     static String formatDefinition(NetworkDefinition network) {
