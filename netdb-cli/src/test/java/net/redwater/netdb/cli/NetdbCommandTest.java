@@ -36,6 +36,12 @@ final class NetdbCommandTest {
     }
 
     @Test
+    void optionsRemoveRefusesANameThatTheLocaleCouldNotDecode() {
+        runCommand("options", "remove", "--data-dir", directory, "r\uFFFD\uFFFDgion")
+                .assertBadInput("cannot decode");
+    }
+
+    @Test
     void completionCoversCommandsAndOptions() {
         assertThat(runCommand("completion").assertExitCode(0).stdout())
                 .contains("create-network", "--keep-alive", "complete -F");

@@ -11,6 +11,14 @@ final class OptionTexts {
 
     private OptionTexts() {}
 
+    /** The JVM replaces argument bytes that the locale cannot decode, which would change an option's name or value. */
+    static void requireDecodedText(String label, String text) {
+        if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw new IllegalArgumentException(label
+                    + " has characters that this locale cannot decode; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+        }
+    }
+
     /** Parses texts of the form NAME=VALUE. */
     static Map<String, String> parseOptions(String label, List<String> texts) {
         Map<String, String> options = new LinkedHashMap<>();
@@ -26,11 +34,7 @@ final class OptionTexts {
     static Map<String, Optional<String>> parseOptionalValues(String label, List<String> texts) {
         Map<String, Optional<String>> options = new LinkedHashMap<>();
         for (String text : texts) {
-            // The JVM replaces argument bytes that the locale cannot decode, and the record would be published damaged.
-            if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-                throw new IllegalArgumentException(label
-                        + " has characters that this locale cannot decode; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
-            }
+            requireDecodedText(label, text);
             String[] nameAndValue = text.split("=", 2);
             Optional<String> value = nameAndValue.length == 2 ? Optional.of(nameAndValue[1]) : Optional.empty();
             if (options.put(nameAndValue[0], value) != null) {

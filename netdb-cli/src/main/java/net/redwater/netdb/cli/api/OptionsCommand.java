@@ -48,6 +48,7 @@ public final class OptionsCommand {
             @Mixin TimeoutOption timeout,
             @Mixin Output output)
             throws IOException {
+        names.forEach(name -> OptionTexts.requireDecodedText("option", name));
         ObjectNode request = JsonNodeFactory.instance.objectNode();
         names.forEach(request.putObject("options")::putNull);
         return ResultPrinter.reportResult(
