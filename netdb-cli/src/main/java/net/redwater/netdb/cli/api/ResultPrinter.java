@@ -58,7 +58,11 @@ public final class ResultPrinter {
                             ? ""
                             : ", expires " + expiry.asText()));
         }
-        record.path("authorized_clients").forEach(client -> lines.add("authorized client " + client.asText()));
+        JsonNode clients = record.path("authorized_clients");
+        clients.forEach(client -> lines.add("authorized client " + client.asText()));
+        if (clients.isArray() && clients.isEmpty()) {
+            lines.add("no client is authorized");
+        }
         if (record.path("standby").asBoolean()) {
             lines.add("standby host");
         }
