@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.Publication;
@@ -16,12 +17,14 @@ import net.redwater.netdb.router.SampledRouter;
 final class EchoService {
     private static final long SAMPLE_INTERVAL_MILLIS = 1000;
 
+    private record GatewayConnection(RecordKey key, Transport transport) {}
+
     private EchoService() {}
 
     /** Prints the service's address once clients can find it. */
     static void serveMessages(Router router, ServiceIdentity service) throws IOException, InterruptedException {
-        SampledRouter gateway = selectGateway(router);
-        try (Transport tunnel = Transport.connect(gateway.record())) {
+        GatewayConnection gateway = connectToGateway(router);
+        try (Transport tunnel = gateway.transport()) {
             long tunnelId = Long.parseLong(tunnel.exchangeMessages(Transport.OPEN_TUNNEL));
             ServiceRecord record = new ServiceRecord(
                     List.of(new EntryPoint(gateway.key(), tunnelId, EntryPoint.RECORD_EXPIRY)), Map.of());
@@ -31,6 +34,19 @@ final class EchoService {
                 while (true) {
                     tunnel.sendMessage(tunnel.receiveMessage());
                 }
+            }
+        }
+    }
+
+    /** A record outlives its router, so a sampled gateway may have stopped or moved. Later samples have its new record. */
+    private static GatewayConnection connectToGateway(Router router) throws InterruptedException {
+        while (true) {
+            SampledRouter gateway = selectGateway(router);
+            try {
+                return new GatewayConnection(gateway.key(), Transport.connect(gateway.record()));
+            } catch (IOException exception) {
+                System.err.println("Gateway " + gateway.key() + " is unreachable: " + exception);
+                Thread.sleep(SAMPLE_INTERVAL_MILLIS);
             }
         }
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Request;
@@ -53,6 +54,9 @@ final class RelayPool {
 
     /** Whether a record's endpoint has ever answered. One that has not is pinged only once per version (R13). */
     private final Map<VersionStamp, Boolean> answeredByStamp = new HashMap<>();
+
+    /** The latest rebuild's candidates, each with the contact that was pinged last, whether or not it answered. */
+    private final Map<RecordKey, RelayRecord> candidatesByKey = new HashMap<>();
 
     private List<RelayRecord> relays = List.of();
     private int recordCount;
@@ -108,7 +112,14 @@ final class RelayPool {
         updateVersions(records.values());
         if (stable && (nowMillis >= expiresAtMillis || hasGrown())) {
             answeredByStamp.keySet().retainAll(records.keySet());
-            pingCandidates(selectCandidates(records.values()));
+            candidatesByKey.clear();
+            pingCandidates(selectCandidates(records.values()), recordCount);
+        } else if (stable) {
+            List<RelayRecord> moved = findMovedCandidates(records.values());
+            if (!moved.isEmpty()) {
+                answeredByStamp.keySet().retainAll(records.keySet());
+                pingCandidates(Stream.concat(relays.stream(), moved.stream()).toList(), recordCountAtRebuild);
+            }
         }
         return stable;
     }
@@ -137,6 +148,28 @@ final class RelayPool {
         relays = List.copyOf(relaysByKey.values());
     }
 
+    /** Returns the newest record of each candidate outside the pool that has announced another contact since its ping. */
+    private List<RelayRecord> findMovedCandidates(Collection<SignedRecord> records) {
+        Map<RecordKey, RelayRecord> newestByKey = new LinkedHashMap<>();
+        for (SignedRecord record : records) {
+            RelayRecord known = newestByKey.getOrDefault(record.getKey(), candidatesByKey.get(record.getKey()));
+            if (known != null
+                    && record.getStamp().isNewerThan(known.signedRecord().getStamp())) {
+                RelayRecord newer =
+                        RelayRecord.parse(record, context.environment().transport());
+                if (newer != null) {
+                    newestByKey.put(record.getKey(), newer);
+                }
+            }
+        }
+        relays.forEach(relay -> newestByKey.remove(relay.contact().routerKey()));
+        Set<Contact> pingedContacts =
+                candidatesByKey.values().stream().map(RelayRecord::contact).collect(Collectors.toSet());
+        return newestByKey.values().stream()
+                .filter(relay -> !pingedContacts.contains(relay.contact()))
+                .toList();
+    }
+
     private List<RelayRecord> selectCandidates(Collection<SignedRecord> records) {
         List<RelayRecord> candidates = records.stream()
                 .map(record -> RelayRecord.parse(record, context.environment().transport()))
@@ -151,7 +184,9 @@ final class RelayPool {
                         && selectedKeys.add(relay.contact().routerKey()));
     }
 
-    private void pingCandidates(List<RelayRecord> candidates) {
+    /** Replaces the pool with the responsive {@code candidates}, which were selected from {@code sourceCount} records. */
+    private void pingCandidates(List<RelayRecord> candidates, int sourceCount) {
+        candidates.forEach(relay -> candidatesByKey.put(relay.contact().routerKey(), relay));
         // A pool that merely grows pings only its new relays, and keeps its expiry.
         boolean expired = context.environment().clock().getMonotonicMillis() >= expiresAtMillis;
         Set<Contact> knownRelays =
@@ -169,16 +204,17 @@ final class RelayPool {
                 // Only the host at the claimed address can refuse a ping, so BUSY is a sign of life (O4).
                 response.refusals().forEach(refusal -> responders.add(refusal.floodfill()));
                 if (--pendingRequestCount == 0) {
-                    replaceRelays(candidates, responders, expired);
+                    replaceRelays(candidates, responders, expired, sourceCount);
                 }
             });
         }
         if (contacts.isEmpty()) {
-            replaceRelays(candidates, responders, expired);
+            replaceRelays(candidates, responders, expired, sourceCount);
         }
     }
 
-    private void replaceRelays(List<RelayRecord> candidates, Set<Contact> responders, boolean allPinged) {
+    private void replaceRelays(
+            List<RelayRecord> candidates, Set<Contact> responders, boolean allPinged, int sourceCount) {
         List<RelayRecord> verifiedRelays = new ArrayList<>();
         Set<Long> prefixes = new HashSet<>();
         for (RelayRecord relay : candidates) {
@@ -192,7 +228,7 @@ final class RelayPool {
             }
         }
         relays = verifiedRelays;
-        recordCountAtRebuild = recordCount;
+        recordCountAtRebuild = sourceCount;
         long maxAgeMillis = 2 * responders.size() > candidates.size() ? MAX_AGE_MILLIS : DEGRADED_MAX_AGE_MILLIS;
         long newExpiryMillis = context.environment().clock().getMonotonicMillis()
                 + Math.min(

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.ExchangeNetwork;
 import net.redwater.netdb.core.exchange.ExchangeNetwork.Peer;
 import net.redwater.netdb.core.record.RecordHeader;
@@ -128,7 +129,9 @@ class RelaySamplingTest {
         Contact shared = addRelays(1).get(0);
         for (int count = 0; count < 40; count++) {
             records.add(signBody(
-                    network.addPeer(), new RouterRecord(shared.encryptionKey(), shared.endpoint(), false, Map.of())));
+                    network.addPeer(),
+                    new RouterRecord(shared.encryptionKey(), shared.endpoint(), false, Map.of()),
+                    1));
         }
         RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
 
@@ -146,7 +149,9 @@ class RelaySamplingTest {
         for (int index = 0; index < 20 * relays.size(); index++) {
             Contact claimed = relays.get(index % relays.size());
             records.add(signBody(
-                    network.addPeer(), new RouterRecord(claimed.encryptionKey(), claimed.endpoint(), false, Map.of())));
+                    network.addPeer(),
+                    new RouterRecord(claimed.encryptionKey(), claimed.endpoint(), false, Map.of()),
+                    1));
         }
         RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
 
@@ -158,6 +163,26 @@ class RelaySamplingTest {
                 .extracting(relay -> relay.contact())
                 .as("relays of the pool")
                 .containsExactlyInAnyOrderElementsOf(relays);
+    }
+
+    @Test
+    void relayThatChangesItsEndpointReturnsToThePoolAfterOnePing() {
+        addRelays(4);
+        Peer relay = network.addPeer();
+        new RelaySampleServer(createContext(network, relay), List::of)
+                .registerHandlers(relay.exchange()::registerHandler);
+        records.add(0, signRecord(relay, relay.getEndpoint()));
+        RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
+        assertThat(pollPool(pool)).contains(relay.getContact());
+
+        Endpoint silentEndpoint = network.links.addHost().getEndpoint();
+        records.set(0, signRecord(relay, silentEndpoint, 2));
+        assertThat(pollPool(pool)).hasSize(4);
+        assertThat(network.countBytesTo(silentEndpoint))
+                .isLessThanOrEqualTo(records.get(0).getBytes().length);
+
+        records.set(0, signRecord(relay, relay.getEndpoint(), 3));
+        assertThat(pollPool(pool)).hasSize(5).contains(relay.getContact());
     }
 
     @Test
@@ -194,6 +219,15 @@ class RelaySamplingTest {
         assertThat(sampler.getRelays()).containsAnyElementsOf(plainRelays);
     }
 
+    /** Reads {@code pool} once per second for 15 s, and returns its last contacts. */
+    private List<Contact> pollPool(RelayPool pool) {
+        for (int second = 0; second < 15; second++) {
+            pool.findRelays();
+            network.scheduler.advanceTime(1000);
+        }
+        return pool.findRelays().stream().map(RelayRecord::contact).toList();
+    }
+
     private RelaySampler startSampler() {
         RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()));
         sampler.start();
@@ -216,15 +250,20 @@ class RelaySamplingTest {
     }
 
     private SignedRecord signRecord(Peer owner, Endpoint endpoint) {
-        return signBody(owner, new RouterRecord(owner.getContact().encryptionKey(), endpoint, false, Map.of()));
+        return signRecord(owner, endpoint, 1);
     }
 
-    private SignedRecord signBody(Peer owner, RouterRecord body) {
+    private SignedRecord signRecord(Peer owner, Endpoint endpoint, long version) {
+        return signBody(
+                owner, new RouterRecord(owner.getContact().encryptionKey(), endpoint, false, Map.of()), version);
+    }
+
+    private SignedRecord signBody(Peer owner, RouterRecord body, long version) {
         return SignedRecord.sign(
                 network.links.getCrypto(),
                 ExchangeNetwork.PARAMETERS,
                 owner.identity(),
-                1,
+                version,
                 network.scheduler.getWallTimeMillis(),
                 body.encode());
     }
