@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.cli.common.OutputException;
 import net.redwater.netdb.cli.common.UnavailableException;
 import net.redwater.netdb.testbed.driver.SetupFailedException;
 import picocli.CommandLine;
@@ -43,6 +44,10 @@ final class ErrorReporter {
     }
 
     static int reportExecutionError(Exception exception, CommandLine command, ParseResult parseResult) {
+        if (exception instanceof OutputException) {
+            command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + exception.getMessage());
+            return ExitCodes.OUTPUT_ERROR;
+        }
         if (exception instanceof UnavailableException || exception instanceof SetupFailedException) {
             printError(command, parseResult.originalArgs(), "UNAVAILABLE", describeException(exception));
             return ExitCodes.UNAVAILABLE;

@@ -18,6 +18,8 @@ import net.redwater.netdb.cli.api.ServiceRecordOptions;
 import net.redwater.netdb.cli.api.StatusCommand;
 import net.redwater.netdb.cli.api.WithdrawCommand;
 import net.redwater.netdb.cli.common.ExitCodes;
+import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.cli.common.OutputException;
 import net.redwater.netdb.cli.devnet.DemoCommand;
 import net.redwater.netdb.cli.devnet.DevnetCommand;
 import net.redwater.netdb.cli.router.CreateNetworkCommand;
@@ -40,6 +42,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 
@@ -103,8 +106,21 @@ public final class NetdbCommand {
                 .registerConverter(Duration.class, toConverter(text -> Duration.ofMillis(Durations.parseMillis(text))))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(NetdbCommand::executeCommand)
                 .setParameterExceptionHandler(ErrorReporter::reportUsageError)
                 .setExecutionExceptionHandler(ErrorReporter::reportExecutionError);
+    }
+
+    /** Also detects the loss of output that bypasses {@link Output}, such as help texts. */
+    private static int executeCommand(ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        CommandLine command = parseResult.commandSpec().commandLine();
+        try {
+            Output.requireWrittenOutput(command);
+            return exitCode;
+        } catch (OutputException exception) {
+            return ErrorReporter.reportExecutionError(exception, command, parseResult);
+        }
     }
 
     /** Reading the annotations of all subcommands would take a quarter of the time of {@code netdb lookup}. */

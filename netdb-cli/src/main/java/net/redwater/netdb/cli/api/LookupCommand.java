@@ -56,7 +56,7 @@ public final class LookupCommand implements Callable<Integer> {
         }
         if (watch) {
             timeout.requireAbsent("--watch");
-            Reconnector.streamForever(dataDirectory, api -> {
+            Reconnector.streamForever(dataDirectory::createApiClient, output::printProgress, api -> {
                 api.watchRecord(target, clientName, result -> ResultPrinter.reportResult(output, result));
                 output.printProgress("Lost the connection to the router. Reconnecting.");
             });

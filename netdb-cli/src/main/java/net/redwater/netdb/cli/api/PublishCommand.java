@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.cli.common.OutputException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,13 +43,18 @@ public final class PublishCommand implements Callable<Integer> {
                     output, dataDirectory.createApiClient().publishRecord(request, timeout.getTimeout()));
         }
         timeout.requireAbsent("--keep-alive");
-        Reconnector.streamForever(dataDirectory, api -> {
+        Reconnector.streamForever(dataDirectory::createApiClient, output::printProgress, api -> {
             api.streamPublication(request, result -> {
                 if (List.of("SAVED", "STANDBY").contains(result.path("status").asText())) {
                     // After a reconnection, the permission could readmit a client that has been removed since.
                     request.remove("widen_readers");
                 }
-                ResultPrinter.reportResult(output, result);
+                try {
+                    ResultPrinter.reportResult(output, result);
+                } catch (OutputException exception) {
+                    // A full disk under the log must not end the service's publication.
+                    output.printProgress("Still publishing, but " + exception.getMessage() + ".");
+                }
             });
             output.printProgress(
                     "Lost the connection to the router; the record expires unless it returns. Reconnecting.");

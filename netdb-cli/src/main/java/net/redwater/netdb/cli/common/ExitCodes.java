@@ -15,5 +15,8 @@ public final class ExitCodes {
     /** A bug. EX_SOFTWARE of sysexits.h, because the JVM's default of 1 would read as "not found". */
     public static final int INTERNAL_ERROR = 70;
 
+    /** A write to stdout failed. EX_IOERR of sysexits.h, because the operation was not rejected. */
+    public static final int OUTPUT_ERROR = 74;
+
     private ExitCodes() {}
 }

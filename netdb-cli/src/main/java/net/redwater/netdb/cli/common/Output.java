@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -24,6 +25,7 @@ public final class Output {
     /** Prints {@code document} with {@code --json}, and otherwise {@code text}. */
     public void printResult(JsonNode document, String text) {
         spec.commandLine().getOut().println(json ? document.toString() : text);
+        requireWrittenOutput(spec.commandLine());
     }
 
     /** Like {@link #printResult}, with the components of {@code result} as the fields of the document. */
@@ -36,6 +38,14 @@ public final class Output {
     public void printText(String text) {
         if (!json) {
             spec.commandLine().getOut().println(text);
+            requireWrittenOutput(spec.commandLine());
+        }
+    }
+
+    /** Flushes stdout, and throws {@link OutputException} if any write to it has failed. */
+    public static void requireWrittenOutput(CommandLine command) {
+        if (command.getOut().checkError()) {
+            throw new OutputException();
         }
     }
 
