@@ -71,7 +71,7 @@ public final class ApiClient {
     }
 
     JsonNode getOptions() {
-        return sendRequest("GET", "/v1/options", null);
+        return sendQuery("/v1/options");
     }
 
     JsonNode updateOptions(JsonNode request, CallTimeout timeout) {
@@ -87,11 +87,11 @@ public final class ApiClient {
     }
 
     public JsonNode getReplicas(LookupTarget target) {
-        return sendRequest("GET", "/v1/replicas/" + target.toSecretText(), null);
+        return sendQuery("/v1/replicas/" + target.toSecretText());
     }
 
     public JsonNode getStatus() {
-        return sendRequest("GET", "/v1/status", null);
+        return sendQuery("/v1/status");
     }
 
     JsonNode registerService(JsonNode request, CallTimeout timeout) {
@@ -99,7 +99,7 @@ public final class ApiClient {
     }
 
     JsonNode listServices() {
-        return sendRequest("GET", "/v1/services", null);
+        return sendQuery("/v1/services");
     }
 
     JsonNode withdrawRecord(JsonNode request, CallTimeout timeout) {
@@ -147,6 +147,17 @@ public final class ApiClient {
         } catch (IOException expected) {
             // The response has no last chunk, so it always ends with an exception when the router stops.
         }
+    }
+
+    /** Reads a document that is not an operation's result, so that its reader would take an error for empty content. */
+    private JsonNode sendQuery(String path) {
+        JsonNode response = sendRequest("GET", path, null);
+        if (response.has("status")) {
+            throw new UnavailableException(
+                    "the router answered " + response.path("status").asText() + ": "
+                            + response.path("message").asText());
+        }
+        return response;
     }
 
     private JsonNode sendRequest(String method, String path, @Nullable JsonNode request) {

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -21,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.cli.common.UnavailableException;
 import net.redwater.netdb.cli.router.NetworkOptions;
+import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.CallTimeout;
@@ -29,6 +34,7 @@ import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.EndpointText;
 import net.redwater.netdb.router.config.RouterConfig;
 import net.redwater.netdb.router.http.HttpApiServer;
+import net.redwater.netdb.router.http.ServerProof;
 import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +144,44 @@ final class ApiClientTest {
         });
 
         assertOnlyProofIsRequested(client -> client.publishRecord(REQUEST, CallTimeout.DEFAULT), received);
+    }
+
+    static Stream<Consumer<ApiClient>> listQueries() {
+        return Stream.of(
+                ApiClient::getStatus,
+                ApiClient::getOptions,
+                ApiClient::listServices,
+                client -> client.getReplicas(LookupTarget.parse("ab".repeat(32))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listQueries")
+    void queryFailsOnAnErrorDocument(Consumer<ApiClient> query) throws Exception {
+        Endpoint endpoint = Endpoint.ofLoopback(impostor.getLocalPort());
+        ApiClient client = createClient(endpoint);
+        Future<Long> served = startThread(() -> {
+            try (Socket socket = impostor.accept()) {
+                BufferedReader reader =
+                        new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+                String nonce = reader.readLine().split(" ", 3)[1].substring(ServerProof.PATH_PREFIX.length());
+                String proof = ServerProof.computeProof(
+                        new DataDirectory(directory).readApiToken(),
+                        HexFormat.of().parseHex(nonce),
+                        Endpoint.ofLoopback(socket.getPort()),
+                        endpoint);
+                for (String body : List.of(proof, "{\"status\":\"UNAVAILABLE\",\"message\":\"internal error\"}")) {
+                    String response = "HTTP/1.1 " + (body.equals(proof) ? 200 : 500) + " \r\nContent-Length: "
+                            + body.length() + "\r\n\r\n" + body;
+                    socket.getOutputStream().write(response.getBytes(StandardCharsets.US_ASCII));
+                }
+                return reader.transferTo(Writer.nullWriter());
+            }
+        });
+
+        assertThatThrownBy(() -> query.accept(client))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessage("the router answered UNAVAILABLE: internal error");
+        served.get();
     }
 
     @Test
