@@ -38,6 +38,7 @@ final class Parsers {
                     "core.membership.roster.Announcement#decode",
                     "core.membership.roster.Announcement#decodeList",
                     "core.membership.maintenance.Gossip#decode",
+                    "core.membership.backup.RosterBackup#decode",
                     "core.membership.probe.ProbeReply#decode",
                     "core.membership.poll.Vote#decode",
                     "core.membership.hotkey.HotKeyNotice#read",

@@ -75,6 +75,11 @@ final class DiskVerifier {
         return rolledBack;
     }
 
+    /** Takes note of a rollback that no write counter has shown. */
+    void recordRollback() {
+        rolledBack = true;
+    }
+
     boolean hasHeard(long peerPosition) {
         return jointRestartsByPosition.containsKey(peerPosition);
     }

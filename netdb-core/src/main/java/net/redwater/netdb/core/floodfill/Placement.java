@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -55,7 +56,7 @@ final class Placement {
     /**
      * Returns whether this floodfill has just joined a group of {@code routingKey} whose removed and silent members may still
      * serve reads behind a partition. No save counts in the previous table then, but a publisher that has started since does not
-     * know that table (R8).
+     * know that table (R8). The other side of a split reads in the common table for as long as the split lasts (R15).
      */
     boolean isHandoverUnsafe(RoutingKey routingKey) {
         FloodfillTable table = membership.getTable();
@@ -63,16 +64,25 @@ final class Placement {
             if (previousTable.equals(table)) {
                 break;
             }
-            ReplicaGroups previous = previousTable.getReplicas(routingKey);
-            if ((table.getReplicas(routingKey).getGroupMask(getPosition()) & ~previous.getGroupMask(getPosition())) != 0
-                    && QuorumPolicy.isRead(
-                            previous,
-                            member ->
-                                    !table.contains(member.routerKey()) || membership.isSilent(member.getPosition()))) {
+            if (hasJoinedReadableGroups(
+                    routingKey,
+                    previousTable,
+                    member -> !table.contains(member.routerKey()) || membership.isSilent(member.getPosition()))) {
                 return true;
             }
         }
-        return false;
+        FloodfillTable commonTable = membership.getCommonTable();
+        return !commonTable.equals(table)
+                && hasJoinedReadableGroups(
+                        routingKey, commonTable, member -> membership.mayBeSeparated(member.getPosition()));
+    }
+
+    /** Returns whether this floodfill has joined a group since {@code previousTable}, in which the separated members make a read. */
+    private boolean hasJoinedReadableGroups(
+            RoutingKey routingKey, FloodfillTable previousTable, Predicate<Contact> isSeparated) {
+        ReplicaGroups previous = previousTable.getReplicas(routingKey);
+        int groupMask = membership.getTable().getReplicas(routingKey).getGroupMask(getPosition());
+        return (groupMask & ~previous.getGroupMask(getPosition())) != 0 && QuorumPolicy.isRead(previous, isSeparated);
     }
 
     /**

@@ -73,6 +73,7 @@ final class ReadinessTracker {
     private boolean firstStartUnverified;
 
     private boolean lossHandled;
+    private int handledRestoreCount;
 
     private record RetiredRange(ReplicaRange range, long endMillis) {}
 
@@ -187,7 +188,13 @@ final class ReadinessTracker {
             // A disk without a state gets its scheduled ranges by handovers, which need no further gaps.
             List<FloodfillTable> diskTables = state.ranges.isEmpty() ? tables.subList(0, 1) : tables;
             acquireRanges(tables);
-            if (isStart && diskVerifier.isRolledBack()) {
+            // A catch-up among the founders alone has shown nothing about the saves of the whole network.
+            boolean isRosterRestored = handledRestoreCount != membership.getRosterRestoreCount();
+            handledRestoreCount = membership.getRosterRestoreCount();
+            if (isRosterRestored) {
+                diskVerifier.recordRollback();
+            }
+            if (isRosterRestored || (isStart && diskVerifier.isRolledBack())) {
                 handleLoss(diskTables);
             } else if (isStart && !state.isFirstStart()) {
                 keptRanges = state.formerRanges;

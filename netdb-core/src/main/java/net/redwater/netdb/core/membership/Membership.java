@@ -9,6 +9,8 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.admission.Enrollment;
+import net.redwater.netdb.core.membership.backup.BackupHolder;
+import net.redwater.netdb.core.membership.backup.BackupIssuer;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
 import net.redwater.netdb.core.membership.maintenance.RosterMaintainer;
@@ -24,10 +26,12 @@ import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
 import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.membership.state.TableTimeline;
 import net.redwater.netdb.core.overload.Admission;
@@ -37,6 +41,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
@@ -60,6 +65,10 @@ public final class Membership implements MembershipView, RequestHandler {
     private final SystemClockHistory clockHistory;
     private final TableTimeline timeline;
     private final LocalRoster local;
+    private final MajorityLease lease;
+    private final SplitState splitState;
+    private final BackupHolder backupHolder;
+    private final BackupIssuer backupIssuer;
     private final HotKeyRegistry hotKeyRegistry;
     private final RosterServer server;
     private final Prober prober;
@@ -74,6 +83,7 @@ public final class Membership implements MembershipView, RequestHandler {
     private HotKeyList hotKeys = HotKeyList.EMPTY;
     private Runnable recordLossListener = () -> {};
     private boolean recordsLost;
+    private boolean votersDegraded;
     private boolean started;
 
     private @Nullable SharedSettings otherSettings;
@@ -103,12 +113,23 @@ public final class Membership implements MembershipView, RequestHandler {
         clockHistory = new SystemClockHistory(context, store);
         timeline = new TableTimeline(context, this::notifyListeners);
         local = new LocalRoster(context, store, timeline);
+        lease = new MajorityLease(context, store);
+        splitState = new SplitState(context, store);
+        backupHolder = new BackupHolder(context, local, store);
+        backupIssuer = new BackupIssuer(context, local, store, this::handleRosterRestore);
         hotKeyRegistry = new HotKeyRegistry(context, local);
         server = new RosterServer(context, local, hotKeyRegistry, clockHistory);
         prober = new Prober(context);
 
         ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, clockHistory, this::reconcileState);
-        refresher = new RosterRefresher(context, local, clockVerifier::handlePollComparison, this::handlePollResult);
+        refresher = new RosterRefresher(
+                context,
+                local,
+                lease,
+                splitState,
+                backupHolder::hasBackup,
+                clockVerifier::handlePollComparison,
+                this::handlePollResult);
         enrollment = new Enrollment(context, local, store);
     }
 
@@ -117,6 +138,10 @@ public final class Membership implements MembershipView, RequestHandler {
         started = true;
         clockHistory.load();
         enrollment.load();
+        lease.load();
+        splitState.load();
+        backupHolder.load();
+        backupIssuer.load();
         local.load(enrollment.getEntry() != null);
         if (enrollment.getEntry() != null) {
             getOrCreateMaintainer().load();
@@ -146,7 +171,7 @@ public final class Membership implements MembershipView, RequestHandler {
         reconcileState();
     }
 
-    /** Stops volunteering. The other floodfills remove this one as if it were silent. */
+    /** Stops volunteering. The other floodfills remove this one after the removal delay. */
     public void optOut() {
         enrollment.optOut();
         reconcileState();
@@ -214,6 +239,17 @@ public final class Membership implements MembershipView, RequestHandler {
         return enrollment.findUnreachableEndpoint();
     }
 
+    /** Returns why the network cannot save some keys, as a sentence for the operator. */
+    public @Nullable String findProblem() {
+        if (!local.lacksTable() && local.hasLostMembers()) {
+            return "The network file's recovery is ignored, because the floodfill table has fewer than "
+                    + NetworkRecovery.MIN_SURVIVOR_COUNT + " of its survivors.";
+        }
+        return (isMaintaining() ? local.isDegraded() : votersDegraded)
+                ? "The network is split, or too many floodfills are down or have opted out, so publishes can fail."
+                : null;
+    }
+
     /** Returns the median of the floodfills' clocks, or the wall time before any has answered. */
     public long getMedianTimeMillis() {
         return context.getSlotClockMillis();
@@ -265,6 +301,21 @@ public final class Membership implements MembershipView, RequestHandler {
     @Override
     public boolean isSilent(long position) {
         return maintainer != null && maintainer.isSilent(position);
+    }
+
+    @Override
+    public FloodfillTable getCommonTable() {
+        return splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : getTable();
+    }
+
+    @Override
+    public boolean mayBeSeparated(long position) {
+        return maintainer != null && maintainer.mayBeSeparated(position);
+    }
+
+    @Override
+    public int getRosterRestoreCount() {
+        return local.getRestoreCount();
     }
 
     @Override
@@ -322,6 +373,7 @@ public final class Membership implements MembershipView, RequestHandler {
             case GET_PAGE -> server.handlePageRequest(request, reader);
             case PROBE -> handleProbe(request);
             case HOT_KEY -> hotKeyRegistry.handleNotice(request, reader);
+            case SYNC_BACKUP -> backupIssuer.handleRequest(request, reader);
             case GET_GOSSIP ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleGossipRequest(request));
             case GET_ANNOUNCEMENTS ->
@@ -346,14 +398,21 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     private void dispatchToMaintainer(IncomingRequest request, Consumer<RosterMaintainer> handler) {
-        if (maintainer != null && enrollment.isOptedIn()) {
+        if (maintainer != null && isMaintaining()) {
             handler.accept(maintainer);
         } else {
             request.refuse(MembershipMessage.EMPTY_PAYLOAD);
         }
     }
 
+    private void handleRosterRestore() {
+        refresher.restartPolling();
+        reconcileState();
+    }
+
     private void handlePollResult(RosterPoll.Result result) {
+        backupIssuer.recordPoll(result.delta() != null);
+        votersDegraded = result.availability().degraded();
         hotKeys = hotKeys.applyVotes(result.hotKeyVotes());
         RosterDelta delta = result.delta();
         if (delta != null && !local.isCutOff()) {
@@ -363,8 +422,7 @@ public final class Membership implements MembershipView, RequestHandler {
             recordsLost = result.availability().recordsLost();
             // After a pause the expiry timer may not have run yet, and listeners must see both transitions.
             notifyListeners();
-            RosterDelta adopted =
-                    maintainer != null && enrollment.isOptedIn() ? maintainer.filterPollResult(delta) : delta;
+            RosterDelta adopted = maintainer != null && isMaintaining() ? maintainer.filterPollResult(delta) : delta;
             local.applyPollResult(adopted, result.ownEntryDisputed(), result.startMonotonicMillis());
             otherSettings = null;
             reconcileState();
@@ -390,19 +448,34 @@ public final class Membership implements MembershipView, RequestHandler {
         if (!started) {
             return;
         }
+        backupIssuer.handleRosterChange();
         enrollment.reconcileEntry();
         if (enrollment.getEntry() != null) {
             RosterMaintainer currentMaintainer = getOrCreateMaintainer();
-            currentMaintainer.setRunning(enrollment.isOptedIn());
+            currentMaintainer.setRunning(isMaintaining());
             currentMaintainer.handleRosterChange();
         }
         notifyListeners();
     }
 
+    /** A member that has opted out is polled until its removal, so its roster must follow the changes too. */
+    private boolean isMaintaining() {
+        return enrollment.isOptedIn() || getTable().contains(context.identity().key());
+    }
+
     private RosterMaintainer getOrCreateMaintainer() {
         if (maintainer == null) {
-            maintainer =
-                    new RosterMaintainer(context, local, store, prober, refresher, enrollment, this::notifyListeners);
+            maintainer = new RosterMaintainer(
+                    context,
+                    local,
+                    lease,
+                    splitState,
+                    backupHolder,
+                    store,
+                    prober,
+                    refresher,
+                    enrollment,
+                    this::notifyListeners);
         }
         return maintainer;
     }

@@ -53,6 +53,21 @@ public interface MembershipView {
         return false;
     }
 
+    /** Returns the current table without the members of which the other side of a split may not know (R15). */
+    default FloodfillTable getCommonTable() {
+        return getTable();
+    }
+
+    /** Returns whether the network is split, and the floodfill at {@code position} may be on the other side. */
+    default boolean mayBeSeparated(long position) {
+        return false;
+    }
+
+    /** Returns how often this founder has found that its roster had lost the later members, whose saves it has missed (R7). */
+    default int getRosterRestoreCount() {
+        return 0;
+    }
+
     /** Returns a clause that names the settings in which this router differs from the floodfills, if that makes it unusable. */
     default @Nullable String findSettingsMismatch() {
         return null;

@@ -277,6 +277,10 @@ public final class RouterNode {
         if (membership.isIsolated() && latency == null) {
             problems.add("Most floodfills are unreachable, so this router assumes that it is cut off.");
         }
+        String membershipProblem = membership.findProblem();
+        if (membershipProblem != null && latency == null) {
+            problems.add(membershipProblem);
+        }
         Endpoint unreachable = membership.findUnreachableEndpoint();
         if (unreachable != null) {
             problems.add("Floodfills get no answer from " + unreachable + ", so they do not list this router there. "

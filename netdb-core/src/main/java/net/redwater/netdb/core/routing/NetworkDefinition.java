@@ -7,18 +7,29 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a network file.
  *
  * @param founders the floodfills that need no probation
  * @param seeds the floodfills from which a new router gets its first table
+ * @param recovery null unless the operators have declared floodfills lost
  */
 public record NetworkDefinition(
-        NetworkParameters parameters, EpochSchedule epochSchedule, List<Floodfill> founders, List<Contact> seeds) {
+        NetworkParameters parameters,
+        EpochSchedule epochSchedule,
+        List<Floodfill> founders,
+        List<Contact> seeds,
+        @Nullable NetworkRecovery recovery) {
     public NetworkDefinition {
         founders = List.copyOf(founders);
         seeds = List.copyOf(seeds);
+    }
+
+    public NetworkDefinition(
+            NetworkParameters parameters, EpochSchedule epochSchedule, List<Floodfill> founders, List<Contact> seeds) {
+        this(parameters, epochSchedule, founders, seeds, null);
     }
 
     public RoutingKey getRoutingKey(CryptoSuite crypto, RecordKey key, long epoch) {

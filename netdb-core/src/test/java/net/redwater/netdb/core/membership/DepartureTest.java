@@ -10,6 +10,7 @@ import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DepartureTest {
@@ -190,28 +191,57 @@ class DepartureTest {
     }
 
     @Test
-    void lastingLossOfMostFloodfillsIsCleanedUpAfterTheRecordLifetime() {
+    void majorityRemovesALostThirdAfterTheLossTimeout() {
         MembershipCluster cluster = MembershipCluster.start(12, 2);
 
-        cluster.getRouters(0, 8).forEach(MembershipRouter::crash);
+        cluster.getRouters(0, 5).forEach(MembershipRouter::crash);
 
-        assertTableSizeThroughout(cluster, MembershipCluster.LIFETIME_MILLIS, 12);
-        cluster.waitForAgreement(4, 150_000);
+        assertTableSizeThroughout(cluster, MembershipCluster.LOSS_TIMEOUT_MILLIS, 12);
+        cluster.waitForAgreement(7, 70_000);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 5})
-    void sidesThatHaveRemovedEachOtherMergeAgain(int sideSize) {
+    @ValueSource(ints = {6, 8})
+    void lossOfHalfIsCleanedUpOnlyByTheOperators(int lostCount) {
+        MembershipCluster cluster = MembershipCluster.start(12, 2);
+        cluster.getRouters(0, lostCount).forEach(MembershipRouter::crash);
+        assertTableSizeThroughout(cluster, MembershipCluster.LOSS_TIMEOUT_MILLIS + 150_000, 12);
+
+        cluster.declareSurvivors(cluster.getRouters(lostCount, 12));
+        cluster.getRouters(lostCount, 12).forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(12 - lostCount, 30_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 7", "4, 6", "5, 10"})
+    void sidesOfALongPartitionMergeAgain(int sideSize, int otherTableSize) {
         MembershipCluster cluster = MembershipCluster.start(10, 1);
         List<Floodfill> expected = cluster.getRouter(0).getFloodfills();
-        cluster.partition(cluster.getRouters(10 - sideSize, 11));
-        cluster.waitUntilAll(
-                router -> router.isOperational() && router.getFloodfills().size() < 10, 450_000);
+        List<MembershipRouter> side = cluster.getRouters(10 - sideSize, 11);
+        cluster.partition(side);
+        cluster.advanceTime(MembershipCluster.LOSS_TIMEOUT_MILLIS + 70_000);
+        assertThat(cluster.getRouter(0).getFloodfills()).hasSize(otherTableSize);
+        assertThat(side).allMatch(router -> router.getFloodfills().equals(expected));
 
         cluster.healPartition();
 
         cluster.waitForAgreement(10, 300_000);
         assertThat(cluster.getRouter(10).getFloodfills()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 7})
+    void floodfillsThatOptOutTogetherAreRemovedDownToThreeMembers(int optedOutCount) {
+        MembershipCluster cluster = MembershipCluster.start(8, 1);
+        int expectedSize = Math.max(3, 8 - optedOutCount);
+
+        cluster.getRouters(0, optedOutCount)
+                .forEach(router -> router.getMembership().optOut());
+
+        cluster.waitUntilAll(router -> router.getMembership().findProblem() != null, 55_000);
+        cluster.waitForAgreement(expectedSize, 105_000);
+        assertTableSizeThroughout(cluster, 120_000, expectedSize);
     }
 
     @ParameterizedTest

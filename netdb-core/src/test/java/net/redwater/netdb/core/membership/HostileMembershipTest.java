@@ -81,6 +81,20 @@ class HostileMembershipTest {
     }
 
     @Test
+    void liarsThatServeFalseRostersSlowlyExpireNoTable() {
+        cluster.getRouters(7, 10)
+                .forEach(router -> router.overrideHandler(
+                        new SlowVoter(cluster, router.getContact().getPosition()),
+                        MembershipMessage.POLL,
+                        MembershipMessage.GET_MANIFEST,
+                        MembershipMessage.GET_PAGE));
+
+        cluster.assertThroughout(
+                200_000,
+                router -> assertThat(router.getMembership().isWritable()).isTrue());
+    }
+
+    @Test
     void liarsThatWinANarrowPollCannotAddASingleEntry() {
         MembershipCluster largerCluster = MembershipCluster.start(20, 60);
         List<Floodfill> expected = largerCluster.getRouter(0).getFloodfills();
@@ -168,7 +182,10 @@ class HostileMembershipTest {
         for (MembershipRouter floodfill : cluster.getRouters(0, FOUNDER_COUNT)) {
             assertThat(floodfill.getFloodfills()).isEqualTo(founders);
             assertThat(floodfill.getIsolationEndCount()).isZero();
-            assertThat(floodfill.getStoredRows()).hasSizeLessThanOrEqualTo(2);
+            assertThat(floodfill.getStoredRows().keySet())
+                    .extracting(key -> (char) key[0])
+                    .doesNotHaveDuplicates()
+                    .isSubsetOf('c', 'm', 'o');
             assertThat(floodfill.getMembership().getStatus().candidatePositions())
                     .isSubsetOf(candidate.getContact().getPosition());
         }

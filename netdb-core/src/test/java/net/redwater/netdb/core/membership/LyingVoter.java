@@ -33,23 +33,17 @@ final class LyingVoter implements RequestHandler {
                 MembershipMessage.GET_PAGE);
     }
 
+    static byte[] encodeVote(MembershipCluster cluster, Digest rosterDigest, int pageCount) {
+        PeerTime time = new PeerTime(cluster.getWallMillis(), true, ClockJump.NONE);
+        return new Vote(Vote.Freshness.FRESH, false, false, time, rosterDigest, pageCount, 0, HotKeyList.EMPTY)
+                .encode();
+    }
+
     @Override
     public void handleRequest(IncomingRequest request) {
         ByteReader reader = RequestType.createReader(request.getPayload());
         switch (MembershipMessage.read(reader)) {
-            case POLL ->
-                request.reply(
-                        new Vote(
-                                        Vote.Freshness.FRESH,
-                                        false,
-                                        false,
-                                        new PeerTime(cluster.getWallMillis(), true, ClockJump.NONE),
-                                        roster.getDigest(),
-                                        roster.getPageCount(),
-                                        0,
-                                        HotKeyList.EMPTY)
-                                .encode(),
-                        null);
+            case POLL -> request.reply(encodeVote(cluster, roster.getDigest(), roster.getPageCount()), null);
             case GET_MANIFEST -> request.reply(MembershipMessage.EMPTY_PAYLOAD, roster.getManifest());
             default ->
                 request.reply(MembershipMessage.EMPTY_PAYLOAD, Roster.findPage(List.of(roster), Digest.read(reader)));

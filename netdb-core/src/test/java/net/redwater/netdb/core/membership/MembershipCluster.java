@@ -16,11 +16,13 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.TestHost;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -35,6 +37,8 @@ final class MembershipCluster {
     static final NetworkParameters PARAMETERS =
             new NetworkParameters(7, PROBATION_MILLIS, LIFETIME_MILLIS, LIFETIME_MILLIS, 40_000, true);
 
+    static final long LOSS_TIMEOUT_MILLIS = PARAMETERS.getMaxRetentionMillis() + 180_000;
+
     /** {@code -Dmembership.seed=N} runs the tests with other identities, samples and losses. */
     private static final long SEED = Long.getLong("membership.seed", 1);
 
@@ -42,7 +46,7 @@ final class MembershipCluster {
     private final SplittableRandom random;
     private final MembershipCache cache = new MembershipCache();
     private final List<MembershipRouter> routers = new ArrayList<>();
-    private final NetworkDefinition definition;
+    private NetworkDefinition definition;
 
     /** Creates the founders without starting them. */
     MembershipCluster(int founderCount) {
@@ -121,6 +125,18 @@ final class MembershipCluster {
         Set<Endpoint> endpoints = getEndpoints(side);
         network.setFilter(
                 datagram -> endpoints.contains(datagram.source()) == endpoints.contains(datagram.destination()));
+    }
+
+    /** Adds a recovery to the network file, which a router reads at its next start. */
+    void declareSurvivors(List<MembershipRouter> survivors) {
+        Set<RecordKey> keys =
+                survivors.stream().map(router -> router.getIdentity().key()).collect(Collectors.toSet());
+        definition = new NetworkDefinition(
+                PARAMETERS,
+                definition.epochSchedule(),
+                definition.founders(),
+                definition.seeds(),
+                new NetworkRecovery(getWallMillis(), keys));
     }
 
     void healPartition() {

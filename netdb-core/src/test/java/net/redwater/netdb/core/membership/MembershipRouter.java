@@ -34,6 +34,7 @@ final class MembershipRouter {
     private Membership membership;
     private Exchange exchange;
     private UnaryOperator<RequestHandler> handlerDecorator = UnaryOperator.identity();
+    private boolean authenticated;
     private boolean running;
     private boolean paused;
     private boolean isolated;
@@ -54,7 +55,11 @@ final class MembershipRouter {
         Environment hostEnvironment = createPausableEnvironment();
         NetworkClock clock = new NetworkClock(hostEnvironment.clock(), hostEnvironment.scheduler());
         Environment environment = hostEnvironment.withClock(clock);
-        exchange = new Exchange(environment, cluster.getDefinition().parameters(), identity, position -> null);
+        exchange = new Exchange(
+                environment,
+                cluster.getDefinition().parameters(),
+                identity,
+                position -> authenticated ? membership.resolveRelayedTarget(position) : null);
         membership = new Membership(
                 environment,
                 clock,
@@ -78,9 +83,19 @@ final class MembershipRouter {
         return this;
     }
 
+    /** Sends queries with the router's own key while it is listed, as a whole node does. */
+    void authenticateQueries() {
+        authenticated = true;
+    }
+
     void crash() {
         host.crashProcess();
         running = false;
+    }
+
+    void restart() {
+        crash();
+        start(Membership::recordRestart);
     }
 
     void pause() {

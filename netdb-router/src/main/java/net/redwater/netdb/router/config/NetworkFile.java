@@ -9,8 +9,10 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.router.toml.Durations;
 import net.redwater.netdb.router.toml.TomlFile;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the file that defines a network. All of its routers use the same file, and it holds no secret. */
 public final class NetworkFile {
@@ -80,7 +82,25 @@ public final class NetworkFile {
                 network.seeds().stream()
                         .map(seed -> "  \"" + ContactText.format(seed) + "\",\n")
                         .collect(Collectors.joining()),
-                network.founders().stream().map(NetworkFile::formatFounder).collect(Collectors.joining()));
+                network.founders().stream().map(NetworkFile::formatFounder).collect(Collectors.joining())
+                        + formatRecovery(network.recovery()));
+    }
+
+    private static String formatRecovery(@Nullable NetworkRecovery recovery) {
+        return recovery == null
+                ? ""
+                : """
+
+                # Of the floodfills that were established by this time, only the survivors stay in the table.
+                [recovery]
+                time = "%s"
+                survivors = [%s]
+                """.formatted(
+                                Instant.ofEpochMilli(recovery.timeMillis()),
+                                recovery.survivorKeys().stream()
+                                        .map(key -> "\"" + key + "\"")
+                                        .sorted()
+                                        .collect(Collectors.joining(", ")));
     }
 
     private static String formatFounder(Floodfill founder) {

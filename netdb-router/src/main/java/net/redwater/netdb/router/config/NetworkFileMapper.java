@@ -6,12 +6,15 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.toml.Durations;
@@ -40,7 +43,23 @@ final class NetworkFileMapper {
                 parameters,
                 mapRotation(root, parameters),
                 founders,
-                seeds.isEmpty() ? founders.stream().map(Floodfill::contact).toList() : seeds);
+                seeds.isEmpty() ? founders.stream().map(Floodfill::contact).toList() : seeds,
+                root.find("recovery")
+                        .map(value -> mapRecovery(value.asSection()))
+                        .orElse(null));
+    }
+
+    private static NetworkRecovery mapRecovery(TomlSection section) {
+        Set<RecordKey> survivorKeys = section.getList("survivors").stream()
+                .map(value -> value.parse(RecordKey::parse))
+                .collect(Collectors.toSet());
+        if (survivorKeys.size() < NetworkRecovery.MIN_SURVIVOR_COUNT) {
+            throw section.createError(
+                    "survivors",
+                    "expected at least " + NetworkRecovery.MIN_SURVIVOR_COUNT + " distinct router keys, got "
+                            + survivorKeys.size());
+        }
+        return new NetworkRecovery(section.get("time").asInstant().toEpochMilli(), survivorKeys);
     }
 
     private static NetworkParameters mapParameters(TomlSection root) {

@@ -8,6 +8,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -17,6 +18,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.toml.ConfigurationException;
@@ -71,6 +73,20 @@ class NetworkFileTest {
         } catch (ConfigurationException exception) {
             assertThat(exception).hasMessageStartingWith("network.toml");
         }
+    }
+
+    @Test
+    void recoveryRoundTripsAndNeedsTwoDistinctSurvivors() {
+        RecordKey first = NETWORK.founders().get(0).contact().routerKey();
+        RecordKey second = NETWORK.founders().get(1).contact().routerKey();
+        String template = TEXT + "[recovery]\ntime = \"1970-01-01T00:00:07Z\"\nsurvivors = [\"%s\", \"%s\"]\n";
+
+        NetworkDefinition network = parseNetwork(template.formatted(first, second));
+
+        assertThat(network.recovery()).isEqualTo(new NetworkRecovery(7000, Set.of(first, second)));
+        assertThat(parseNetwork(NetworkFile.formatDefinition(network))).isEqualTo(network);
+        assertThatThrownBy(() -> parseNetwork(template.formatted(first, first)))
+                .hasMessageContaining("recovery.survivors: expected at least 2 distinct router keys, got 1");
     }
 
     @Test

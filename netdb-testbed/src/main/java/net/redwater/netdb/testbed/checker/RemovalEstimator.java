@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** Bounds the times at which silent floodfills are removed and readmitted, from the membership protocol's timeouts. */
 final class RemovalEstimator {
@@ -21,6 +22,9 @@ final class RemovalEstimator {
     /** The periods, in order, in which half of the floodfills are silent, so that none may be removed (R15). */
     private final List<Period> majorityOutages = new ArrayList<>();
 
+    /** Those mass outages in which the silent floodfills are half of a group, so that no candidate is listed (R15). */
+    private final List<Period> splitOutages = new ArrayList<>();
+
     RemovalEstimator(List<RouterTimeline> routers, AdmissionDelay readmissionDelay) {
         this.readmissionDelay = readmissionDelay;
         floodfills = routers.stream().filter(RouterTimeline::isFloodfill).toList();
@@ -35,7 +39,7 @@ final class RemovalEstimator {
         }
     }
 
-    /** Nobody lists a candidate while half of the floodfills are silent (R15), so it may have to announce itself again. */
+    /** Nobody lists a candidate while the network may be split (R15), so it may have to announce itself again. */
     Period estimateAdmission(RouterTimeline router) {
         Period planned = router.admission();
         long waitMicros = readmissionDelay.getMaxMicros();
@@ -43,7 +47,7 @@ final class RemovalEstimator {
                 ? planned
                 : new Period(
                         planned.fromMicros(),
-                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, majorityOutages));
+                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, splitOutages));
     }
 
     Removals estimateRemovals(RouterTimeline router) {
@@ -105,6 +109,9 @@ final class RemovalEstimator {
         }
         if (3 * silentCount >= listedCount) {
             massOutages.add(period);
+            if (2 * silentCount >= Math.min(listedCount, ReplicaGroups.GROUP_SIZE)) {
+                splitOutages.add(period);
+            }
         }
         if (2 * silentCount >= listedCount) {
             majorityOutages.add(period);

@@ -126,15 +126,17 @@ public final class CandidateRegistry {
         return List.copyOf(byPosition.keySet());
     }
 
-    /** Returns the entries to list in the slot at {@code slotMillis}, each only once. */
-    public List<Member> takeDueMembers(Roster roster, long slotMillis) {
+    /** Returns the entries to list in the slot at {@code slotMillis}, each only once; only address changes unless {@code admitsMembers}. */
+    public List<Member> takeDueMembers(Roster roster, long slotMillis, boolean admitsMembers) {
         List<Member> members = new ArrayList<>();
         for (Candidate candidate : byPosition.values()) {
+            Member member = candidate.getMember();
             if (isListable(candidate, roster, slotMillis)
+                    && (admitsMembers || member.hasSameTimes(roster.findMember(member.getKey())))
                     && context.getMonotonicMillis() - candidate.replyMillis < MAX_LISTING_SILENCE_MILLIS
                     && roster.size() + members.size() < Roster.MAX_MEMBER_COUNT) {
                 candidate.listed = true;
-                members.add(candidate.getMember());
+                members.add(member);
             }
         }
         return members;

@@ -105,7 +105,7 @@ public final class Enrollment {
         }
         if (!isOptedIn()) {
             stopAnnouncing();
-        } else if (local.isFresh()) {
+        } else if (local.isFresh() || hasMoved(listed)) {
             Member desired = listed == null ? scheduleActivation(entry == null ? createEntry() : entry) : listed;
             if (requestedEndpoint != null) {
                 desired = desired.withContact(Contact.of(context.identity(), requestedEndpoint));
@@ -119,6 +119,14 @@ public final class Enrollment {
                 announcer.sendAnnouncement();
             }
         }
+    }
+
+    /** If most floodfills have moved, no poll succeeds until they have announced it. An address change alters no replica group. */
+    private boolean hasMoved(@Nullable Member listed) {
+        return listed != null
+                && requestedEndpoint != null
+                && !local.lacksTable()
+                && !requestedEndpoint.equals(listed.getContact().endpoint());
     }
 
     /** Postpones the activation if it has passed, or if too little time is left for everyone to learn of it (R8). */

@@ -47,12 +47,13 @@ final class DepartureTracker {
     /** For this long after a reply, reports about a member are taken as outdated or false. */
     private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
 
-    /** Times are monotonic, except {@code removalSlotMillis}. */
+    /** Times are monotonic, except {@code removalSlotMillis} and {@code firstFailureRunningMillis}. */
     private static final class Suspect {
         final Member member;
         long removalSlotMillis;
         long probeMillis;
         long firstFailureMillis;
+        long firstFailureRunningMillis;
         long lastFailedProbeMillis = Long.MIN_VALUE / 2;
         long nextIndirectProbeMillis = Long.MIN_VALUE;
         int failureCount;
@@ -62,6 +63,9 @@ final class DepartureTracker {
          * A missing link is then unlikely, so the next indirect probe waits until the removal is near.
          */
         boolean corroborated;
+
+        /** Whether it has answered the latest probe by asking to be removed, which shows that no partition separates it. */
+        boolean optedOut;
 
         boolean cleared;
 
@@ -244,10 +248,21 @@ final class DepartureTracker {
         return suspect != null && suspect.isSilent();
     }
 
-    int countSilentMembers(FloodfillTable table) {
-        return (int) suspects.values().stream()
-                .filter(suspect -> suspect.isSilent() && table.findFloodfill(suspect.member.getPosition()) != null)
-                .count();
+    boolean isOptedOut(long position) {
+        Suspect suspect = suspects.get(position);
+        return suspect != null && suspect.isSilent() && suspect.optedOut;
+    }
+
+    int countOptedOutMembers() {
+        return (int) suspects.keySet().stream().filter(this::isOptedOut).count();
+    }
+
+    TableReachability getReachability(FloodfillTable table) {
+        return new TableReachability(table.size(), (int) suspects.values().stream()
+                .filter(suspect -> suspect.isSilent()
+                        && !suspect.optedOut
+                        && table.findFloodfill(suspect.member.getPosition()) != null)
+                .count());
     }
 
     /** Returns a report for each member that has failed this floodfill's own probes, unless a link to it is missing. */
@@ -272,9 +287,10 @@ final class DepartureTracker {
                 && nowMillis - suspect.lastFailedProbeMillis <= SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS);
     }
 
-    /** Returns the members that have failed several probes in a row. */
-    List<Member> getSilentMembers() {
-        return findMembers(suspect -> true);
+    /** Returns the members that have failed every probe for {@code minSilenceMillis} of running time. */
+    List<Member> getSilentMembers(long minSilenceMillis) {
+        return findMembers(
+                suspect -> context.clock().getRunningMillis() - suspect.firstFailureRunningMillis >= minSilenceMillis);
     }
 
     /** The time by which the slot clock jumps is no silence, even if it passes for a suspend: nothing was probed in it (R8). */
@@ -345,9 +361,11 @@ final class DepartureTracker {
         if (result.isServing(position)) {
             handleDirectReply(position);
         } else if (result.isAbsent(position)) {
+            suspect.optedOut = result.hasReplied(position);
             suspect.lastFailedProbeMillis = Math.max(suspect.lastFailedProbeMillis, sendMillis);
             if (suspect.failureCount++ == 0) {
                 suspect.firstFailureMillis = context.getMonotonicMillis();
+                suspect.firstFailureRunningMillis = context.clock().getRunningMillis();
             }
         }
     }

@@ -2,60 +2,52 @@ package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
-import net.redwater.netdb.core.membership.poll.RosterPoll;
-import net.redwater.netdb.core.membership.poll.RosterRefresher;
+import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
-import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
-import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.routing.Contact;
 
 /**
- * The members that were removed together although too few floodfills were reachable. They may be alive behind a partition
- * and have removed this side in turn, so the smaller side keeps polling them, to adopt their roster if they reappear.
+ * The members that this floodfill has removed after a permanent loss. Each survivor times the loss from its own start, so the polls
+ * of the early ones would list those members again, until the late ones have removed them too.
  */
 final class PartitionRecovery {
-    /** The survivors reach their timeouts at different times, and the late ones must not undo the early ones' removal. */
-    private static final long RELISTING_VETO_MILLIS = 300_000;
-
     private final MembershipContext context;
-    private final Set<Member> lostMembers;
-    private final boolean onSmallerSide;
-    private final long removalMonotonicMillis;
+    private final Prober prober;
+    private final Set<Member> lostMembers = new LinkedHashSet<>();
 
-    PartitionRecovery(MembershipContext context, Roster roster, List<Member> lostMembers) {
+    PartitionRecovery(MembershipContext context, Prober prober) {
         this.context = context;
-        this.lostMembers = new LinkedHashSet<>(lostMembers);
-        int survivorCount = roster.size() - lostMembers.size();
-        onSmallerSide = lostMembers.size() == survivorCount
-                ? lostMembers.contains(roster.getMembers().get(0))
-                : lostMembers.size() > survivorCount;
-        removalMonotonicMillis = context.getMonotonicMillis();
+        this.prober = prober;
+    }
+
+    void addLostMembers(List<Member> members) {
+        members.stream().limit(Roster.MAX_MEMBER_COUNT - lostMembers.size()).forEach(lostMembers::add);
     }
 
     boolean isVetoed(RosterDelta.Change change) {
-        return context.getMonotonicMillis() - removalMonotonicMillis < RELISTING_VETO_MILLIS
-                && lostMembers.contains(change.member());
+        return lostMembers.contains(change.member());
     }
 
-    /** Passes the difference to the other side's roster to {@code callback}, if that side is larger and reachable. */
-    void pollLargerSide(LocalRoster local, Consumer<RosterDelta> callback) {
-        if (!onSmallerSide) {
+    /** Probes some of the lost members that a poll's {@code delta} lists. If most are back, polls decide about all again. */
+    void reviewVetoes(RosterDelta delta) {
+        List<Contact> contacts = delta.changes().stream()
+                .filter(this::isVetoed)
+                .map(change -> Objects.requireNonNull(change.member()).getContact())
+                .toList();
+        if (contacts.isEmpty()) {
             return;
         }
-        List<Contact> contacts = lostMembers.stream().map(Member::getContact).toList();
-        RosterPoll poll = new RosterPoll(context, local, comparison -> {}, result -> {
-            if (result.delta() != null) {
-                callback.accept(result.delta());
-            }
-        });
-        poll.start(
-                PeerSample.draw(context, contacts, RosterRefresher.WIDE_PEER_COUNT),
-                RosterPoll.Requirement.FRESH_MAJORITY,
-                MembershipContext.TIMEOUT_MILLIS);
+        List<Contact> sample = context.drawSample(contacts, Request.MAX_TARGETS);
+        prober.probePeers(
+                sample,
+                sample.size(),
+                result -> lostMembers.removeIf(member ->
+                        2 * result.replies().size() > sample.size() || result.isServing(member.getPosition())));
     }
 }

@@ -1,17 +1,18 @@
 package net.redwater.netdb.core.membership.maintenance;
 
+import java.util.List;
 import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 
 /**
- * Allows removals only while more than two thirds of the floodfills are reachable (R15), so at most one side of a
- * partition removes the other, and a table never shrinks below three members.
+ * Allows removals while more than two thirds of the floodfills are reachable, or once more than half have been for so long that
+ * the rest have stopped answering (R15). So at most one side of a partition removes the other.
  */
 final class RemovalGuard {
-    private static final int MIN_TABLE_SIZE = 3;
-
-    /** Probes are rate-limited, so in a very large table a third cannot be found silent before the first removal. */
-    private static final int MAX_SILENT_COUNT = 1000;
+    /** A minority stops renewing its {@link MajorityLease} within a removal delay, and answers for a read lag after its expiry. */
+    private static final long LEASE_MARGIN_MILLIS =
+            SlotSchedule.REMOVAL_DELAY_MILLIS + SlotSchedule.MAX_READ_LAG_MILLIS;
 
     private static final long MAX_REPLY_AGE_MILLIS = 120_000;
 
@@ -34,14 +35,14 @@ final class RemovalGuard {
         lossStartMillis = context.clock().getRunningMillis();
     }
 
-    void updateState(int tableSize, int silentCount, boolean isolated) {
+    /** A threshold must hold in each of {@code tables}. */
+    void updateState(List<TableReachability> tables, boolean isolated) {
         long nowMillis = context.getMonotonicMillis();
-        open = !isolated && 3 * silentCount < tableSize && silentCount < MAX_SILENT_COUNT;
+        open = !isolated && tables.stream().allMatch(TableReachability::allowsRemovals);
         if (!open) {
             closedMillis = nowMillis;
         }
-        // Fewer than MIN_TABLE_SIZE floodfills in contact cannot form a table.
-        boolean viable = tableSize - silentCount >= MIN_TABLE_SIZE
+        boolean viable = tables.stream().allMatch(TableReachability::reachesMajority)
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
         if (open || !viable) {
             lossStartMillis = context.clock().getRunningMillis();
@@ -57,12 +58,13 @@ final class RemovalGuard {
         return closedMillis;
     }
 
-    /**
-     * Returns whether removals have been blocked for longer than any record lives. The unreachable floodfills then hold
-     * nothing that was saved before the loss, and the reachable ones may remove them.
-     */
+    /** Returns the silence after which a minority holds no live record from before it, and answers no lookup. */
+    long getLossTimeoutMillis() {
+        return context.getParameters().getMaxRetentionMillis() + LEASE_MARGIN_MILLIS;
+    }
+
+    /** Returns whether removals have been blocked for the loss timeout, although a majority was reachable throughout. */
     boolean isLossPermanent() {
-        return context.clock().getRunningMillis() - lossStartMillis
-                > context.getParameters().getMaxRetentionMillis();
+        return context.clock().getRunningMillis() - lossStartMillis > getLossTimeoutMillis();
     }
 }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.admission.AdmissionControl;
@@ -12,6 +14,7 @@ import net.redwater.netdb.core.membership.admission.AdmissionVerdict;
 import net.redwater.netdb.core.membership.admission.CandidateRegistry;
 import net.redwater.netdb.core.membership.admission.Enrollment;
 import net.redwater.netdb.core.membership.admission.FormerMembers;
+import net.redwater.netdb.core.membership.backup.BackupHolder;
 import net.redwater.netdb.core.membership.poll.RosterRefresher;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
 import net.redwater.netdb.core.membership.probe.Prober;
@@ -21,9 +24,13 @@ import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RosterMaintainer {
     private static final long TICK_INTERVAL_MILLIS = 1000;
-    private static final long LOST_SIDE_POLL_INTERVAL_MILLIS = 6 * SlotSchedule.SLOT_MILLIS;
 
     /** The time allowed for finding half of the table silent. A poll may be this old anyway, so it shortens no guarantee. */
     private static final long DETECTION_MILLIS = SlotSchedule.MAX_WRITE_LAG_MILLIS;
@@ -47,6 +53,9 @@ public final class RosterMaintainer {
 
     private final MembershipContext context;
     private final LocalRoster local;
+    private final MajorityLease lease;
+    private final SplitState splitState;
+    private final BackupHolder backupHolder;
     private final RosterRefresher refresher;
     private final Runnable changeListener;
     private final Enrollment enrollment;
@@ -54,12 +63,12 @@ public final class RosterMaintainer {
     private final DepartureTracker departures;
     private final IndirectProber indirectProber;
     private final RemovalGuard guard;
+    private final PartitionRecovery partitionRecovery;
     private final FormerMembers formerMembers;
     private final CandidateRegistry candidates;
     private final AdmissionControl admission;
     private final GossipExchange gossip;
     private Set<RosterDelta.Change> previousPollChanges = new HashSet<>();
-    private @Nullable PartitionRecovery partitionRecovery;
     private @Nullable Cancellable timer;
     private Roster observedRoster;
     private long slotMillis;
@@ -67,6 +76,10 @@ public final class RosterMaintainer {
     /** When most of the table last seemed reachable, on the monotonic clock. */
     private long majorityMillis;
 
+    /** Since when this floodfill has been probing without a restart or a long pause, on the monotonic clock. */
+    private long probingSinceMillis;
+
+    private long tickMillis;
     private long heartbeatReplyMillis;
     private int consecutiveReplyCount;
     private long firstConsecutiveReplyMillis;
@@ -74,6 +87,9 @@ public final class RosterMaintainer {
     public RosterMaintainer(
             MembershipContext context,
             LocalRoster local,
+            MajorityLease lease,
+            SplitState splitState,
+            BackupHolder backupHolder,
             MembershipStore store,
             Prober prober,
             RosterRefresher refresher,
@@ -81,6 +97,9 @@ public final class RosterMaintainer {
             Runnable changeListener) {
         this.context = context;
         this.local = local;
+        this.lease = lease;
+        this.backupHolder = backupHolder;
+        this.splitState = splitState;
         this.refresher = refresher;
         this.changeListener = changeListener;
         this.enrollment = enrollment;
@@ -88,6 +107,7 @@ public final class RosterMaintainer {
         departures = new DepartureTracker(context, local, prober);
         indirectProber = new IndirectProber(context, local, prober, departures);
         guard = new RemovalGuard(context, prober);
+        partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         candidates = new CandidateRegistry(context, store, prober);
         admission = new AdmissionControl(
@@ -107,11 +127,14 @@ public final class RosterMaintainer {
             guard.resetTimes();
             majorityMillis = context.getMonotonicMillis();
             heartbeatReplyMillis = majorityMillis;
+            probingSinceMillis = majorityMillis;
+            tickMillis = majorityMillis;
             timer = context.schedule(context.environment().random().nextLong(TICK_INTERVAL_MILLIS), this::handleTick);
         } else if (!running && timer != null) {
             timer.cancel();
             timer = null;
             gossip.setGossip(Gossip.EMPTY);
+            local.setDegraded(false);
             local.clearCutOff();
         }
     }
@@ -126,6 +149,11 @@ public final class RosterMaintainer {
 
     public boolean isSilent(long position) {
         return departures.isSilent(position);
+    }
+
+    /** Returns whether a member may be on the other side of a split. After a restart, any may be until the probes have shown it. */
+    public boolean mayBeSeparated(long position) {
+        return splitState.isSplit() && (isSilent(position) || !isDetectionComplete());
     }
 
     /** Checks at once whether the silent members are back. */
@@ -157,11 +185,11 @@ public final class RosterMaintainer {
     public RosterDelta filterPollResult(RosterDelta delta) {
         Set<RosterDelta.Change> repeatedChanges = previousPollChanges;
         boolean fresh = local.isFresh() && !local.isRemovalPossible();
-        PartitionRecovery recovery = partitionRecovery;
+        partitionRecovery.reviewVetoes(delta);
         previousPollChanges = new HashSet<>(fresh ? delta.changes() : List.of());
         return new RosterDelta(delta.changes().stream()
                 .filter(change -> !fresh || repeatedChanges.contains(change) || isUrgent(change))
-                .filter(change -> recovery == null || !recovery.isVetoed(change))
+                .filter(change -> !partitionRecovery.isVetoed(change))
                 .toList());
     }
 
@@ -190,10 +218,14 @@ public final class RosterMaintainer {
     private void handleTick() {
         timer = context.schedule(TICK_INTERVAL_MILLIS, this::handleTick);
         sendHeartbeat();
+        backupHolder.handleTick();
 
-        int silentCount = departures.countSilentMembers(local.getTable());
-        guard.updateState(local.getTable().size(), silentCount, refresher.isIsolated());
-        updateCutOff(silentCount);
+        List<TableReachability> tables = getReachabilities();
+        guard.updateState(tables, refresher.isIsolated());
+        updateSplit(tables);
+        int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
+        local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
+        updateCutOff(tables.get(0));
         departures.probeSuspects(guard.isOpen());
         gossip.setGossip(
                 new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
@@ -203,6 +235,36 @@ public final class RosterMaintainer {
         if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - SlotSchedule.SLOT_MILLIS) {
             slotMillis = currentSlotMillis;
             handleSlot();
+        }
+    }
+
+    /** Returns the counts for the current table, then for the common one, whose proportions no admission during a split changes. */
+    private List<TableReachability> getReachabilities() {
+        return Stream.of(
+                        local.getTable(),
+                        splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : local.getTable())
+                .distinct()
+                .map(departures::getReachability)
+                .toList();
+    }
+
+    private boolean isDetectionComplete() {
+        return tickMillis - probingSinceMillis >= DETECTION_MILLIS;
+    }
+
+    /** A member counts as reachable until a probe fails, so good counts prove nothing just after a start or a pause. */
+    private void updateSplit(List<TableReachability> tables) {
+        long nowMillis = context.getMonotonicMillis();
+        if (nowMillis - tickMillis > DETECTION_MILLIS) {
+            probingSinceMillis = nowMillis;
+        }
+        tickMillis = nowMillis;
+        boolean split = tables.stream().anyMatch(TableReachability::isSplit);
+        if (split || isDetectionComplete()) {
+            splitState.setSplit(split);
+        }
+        if (isDetectionComplete() && !lease.isExpired() && tables.stream().allMatch(TableReachability::reachesHalf)) {
+            lease.renewLease();
         }
     }
 
@@ -246,17 +308,16 @@ public final class RosterMaintainer {
      * Only a side with over two thirds of the floodfills removes the other (R15). Polls are samples, which succeed now and
      * then on the other side too, so this exact count overrules them.
      */
-    private void updateCutOff(int silentCount) {
-        int tableSize = local.getTable().size();
+    private void updateCutOff(TableReachability table) {
         long nowMillis = context.getMonotonicMillis();
-        if (2 * silentCount < tableSize
+        if (2 * table.silentCount() < table.memberCount()
                 && !refresher.isIsolated()
                 && nowMillis - heartbeatReplyMillis < MIN_INTERRUPTION_MILLIS) {
             majorityMillis = nowMillis;
         } else {
             local.recordInterruption();
         }
-        boolean cutOff = 3 * silentCount > 2 * tableSize;
+        boolean cutOff = table.isCutOff();
         if (cutOff == local.isCutOff()) {
             return;
         }
@@ -276,11 +337,9 @@ public final class RosterMaintainer {
         if (!removedMembers.isEmpty()) {
             context.schedule(SlotSchedule.SLOT_MILLIS / 2, () -> verifyRemovals(removedMembers));
         }
-        if (!refresher.isIsolated()) {
-            candidates
-                    .takeDueMembers(local.getRoster(), slotMillis)
-                    .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
-        }
+        candidates
+                .takeDueMembers(local.getRoster(), slotMillis, !refresher.isIsolated() && !splitState.isSplit())
+                .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
         if (!changes.isEmpty()) {
             applyDelta(RosterDelta.of(changes));
         }
@@ -288,12 +347,6 @@ public final class RosterMaintainer {
         if (enrollment.isListingDue(slotMillis)) {
             // Publishers need this candidate's acknowledgments from its listing on, of which only a poll tells it.
             context.schedule(2 * TICK_INTERVAL_MILLIS, refresher::refreshWidely);
-        }
-        if (partitionRecovery != null && slotMillis % LOST_SIDE_POLL_INTERVAL_MILLIS == 0) {
-            partitionRecovery.pollLargerSide(local, delta -> {
-                partitionRecovery = null;
-                applyDelta(delta);
-            });
         }
     }
 
@@ -317,14 +370,35 @@ public final class RosterMaintainer {
 
     private List<Member> selectRemovals() {
         if (guard.isOpen()) {
-            return departures.getDueMembers(slotMillis, guard.getOpenSinceMillis());
+            return retainMinimumTable(departures.getDueMembers(slotMillis, guard.getOpenSinceMillis()));
         }
-        List<Member> lostMembers = guard.isLossPermanent() ? departures.getSilentMembers() : List.of();
-        if (!lostMembers.isEmpty()) {
-            partitionRecovery = new PartitionRecovery(context, local.getRoster(), lostMembers);
-            guard.resetTimes();
-        }
+        List<Member> lostMembers =
+                guard.isLossPermanent() ? departures.getSilentMembers(guard.getLossTimeoutMillis()) : List.of();
+        partitionRecovery.addLostMembers(lostMembers);
         return lostMembers;
+    }
+
+    /** Any number of members may opt out. Some then stay listed, the same ones on every floodfill, so that volunteers can still join. */
+    private List<Member> retainMinimumTable(List<Member> dueMembers) {
+        if (dueMembers.isEmpty()) {
+            return dueMembers;
+        }
+        List<Long> positions = local.getTable().getFloodfills().stream()
+                .map(Floodfill::getPosition)
+                .toList();
+        Predicate<Long> isOptedOut = position ->
+                position == context.getOwnPosition() ? enrollment.isOptedOut() : departures.isOptedOut(position);
+        long servingCount = positions.stream()
+                .filter(position -> !isOptedOut.test(position) && !isSilent(position))
+                .count();
+        List<Long> retainedPositions = positions.stream()
+                .filter(isOptedOut)
+                .sorted()
+                .limit(Math.max(0, QuorumPolicy.MIN_REPLICA_COUNT - servingCount))
+                .toList();
+        return dueMembers.stream()
+                .filter(member -> !retainedPositions.contains(member.getPosition()))
+                .toList();
     }
 
     private void applyDelta(RosterDelta delta) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Roster;
@@ -50,6 +51,7 @@ public final class RosterPoll {
      *
      * @param cutOffPeers the peers whose votes do not count, because they may have been removed
      * @param recordsLost whether all voters have just restarted with empty record stores
+     * @param degraded whether most voters miss so many members that some keys cannot be saved
      * @param stalled whether this router was itself paused or overloaded
      * @param otherSettings null unless at least half of the peers have another network file
      */
@@ -60,10 +62,11 @@ public final class RosterPoll {
             boolean majorityReplied,
             boolean overloaded,
             boolean recordsLost,
+            boolean degraded,
             boolean stalled,
             @Nullable SharedSettings otherSettings) {
         static final Availability NONE =
-                new Availability(List.of(), List.of(), false, false, false, false, false, null);
+                new Availability(List.of(), List.of(), false, false, false, false, false, false, null);
     }
 
     /**
@@ -86,6 +89,10 @@ public final class RosterPoll {
             Availability availability,
             List<HotKeyList> hotKeyVotes,
             long startMonotonicMillis) {
+        Result toFailure() {
+            return new Result(null, false, false, false, false, false, availability, hotKeyVotes, startMonotonicMillis);
+        }
+
         /** Returns this result with only the changes that {@code later} has too, or a failure if that poll failed. */
         Result intersectWith(Result later) {
             return delta == null || later.delta == null
@@ -118,12 +125,20 @@ public final class RosterPoll {
     /** Whether this router has a table, and its roster is no longer that of the founders. */
     private final boolean hasChangedRoster;
 
+    /** Whether the votes of erased floodfills may decide. They give a first table only to a founder that has waited for a backup. */
+    private final boolean acceptsErasedVotes;
+
+    private final boolean isRestored;
+    private final boolean awaitsBackups;
+    private final LongPredicate hasBackup;
     private final Priority priority;
     private final ClockComparison.Start clockStart;
     private final Consumer<ClockComparison> clockListener;
     private final Queue<VoteTally.Ballot> unknownBallots = new ArrayDeque<>();
     private final Map<VoteTally.Ballot, RosterDownload> downloads = new LinkedHashMap<>();
     private Cancellable request = Cancellable.NONE;
+    private long downloadTimeoutMillis;
+    private boolean downloadTimedOut;
     private boolean responded;
     private boolean freshVoteOpposed;
     private Availability availability = Availability.NONE;
@@ -132,6 +147,7 @@ public final class RosterPoll {
     public RosterPoll(
             MembershipContext context,
             LocalRoster local,
+            LongPredicate hasBackup,
             Consumer<ClockComparison> clockListener,
             Consumer<Result> callback) {
         this.clockListener = clockListener;
@@ -144,11 +160,18 @@ public final class RosterPoll {
         versions.forEach(tally::addRoster);
         startMonotonicMillis = context.getMonotonicMillis();
         hasChangedRoster = !local.lacksTable() && !local.getRoster().equals(context.getFounders());
+        this.hasBackup = hasBackup;
+        boolean expectsBackup = local.getBackupTimeoutLeftMillis() > 0;
+        acceptsErasedVotes = !local.lacksTable() || (context.isFounder(context.getOwnPosition()) && !expectsBackup);
+        isRestored = local.getOrigin() == LocalRoster.Origin.BACKUP;
+        awaitsBackups = expectsBackup && isRestored;
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;
         clockStart = new ClockComparison.Start(context);
     }
 
-    public void start(PeerSample sample, Requirement requirement, int timeoutMillis) {
+    /** {@code timeoutMillis} limits the wait for the votes, and {@code newDownloadTimeoutMillis} all downloads of their rosters. */
+    public void start(PeerSample sample, Requirement requirement, int timeoutMillis, long newDownloadTimeoutMillis) {
+        downloadTimeoutMillis = newDownloadTimeoutMillis;
         if (sample.peers().isEmpty()) {
             request = context.schedule(0, () -> finishPoll(null));
             return;
@@ -177,6 +200,12 @@ public final class RosterPoll {
         return !responded;
     }
 
+    /** Sends no more requests, and does not run the callback. */
+    void cancel() {
+        request.cancel();
+        downloads.values().forEach(RosterDownload::cancel);
+    }
+
     private void handleResponse(Response response, PeerSample sample, Requirement requirement, boolean stalled) {
         responded = true;
         List<ReceivedVote> votes = decodeVotes(response);
@@ -191,7 +220,7 @@ public final class RosterPoll {
                 sample.wereAllAwaited(
                         getReplyCount(sample),
                         response.replies().size() + response.refusals().size())));
-        votes.removeIf(received -> !isCounted(received.vote()));
+        votes.removeIf(received -> !isCounted(received.vote(), received.reply().floodfill()));
         List<ReceivedVote> freshVotes = votes.stream()
                 .filter(received -> received.vote().freshness() == Vote.Freshness.FRESH)
                 .toList();
@@ -210,7 +239,9 @@ public final class RosterPoll {
 
             case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
         };
-        if (!sufficient) {
+        if (!sufficient
+                || awaitsBackups
+                || (!acceptsErasedVotes && votes.stream().anyMatch(ReceivedVote::isErased))) {
             finishPoll(null);
             return;
         }
@@ -230,15 +261,34 @@ public final class RosterPoll {
         unknownBallots.addAll(tally.getUnknownBallots());
         // The first download runs alone, because it brings most pages of the others.
         advanceDownloads(1);
+        if (!downloads.isEmpty()) {
+            request = context.schedule(downloadTimeoutMillis, this::handleDownloadTimeout);
+        }
     }
 
-    /** A floodfill that has lost its roster starts from the founders. That is no vote for undoing every change since then. */
-    private boolean isCounted(Vote vote) {
+    /** A liar can serve a false roster so slowly that the table expires, and no other poll starts before this one ends. */
+    private void handleDownloadTimeout() {
+        downloadTimedOut = true;
+        cancel();
+        downloads.clear();
+        unknownBallots.clear();
+        advanceDownloads(0);
+    }
+
+    boolean hasDownloadTimedOut() {
+        return downloadTimedOut;
+    }
+
+    /**
+     * A floodfill that has lost its roster starts from the founders. That is no vote for undoing every change since then, even if
+     * other such founders have confirmed it.
+     */
+    private boolean isCounted(Vote vote, Contact voter) {
+        boolean undoesChanges = hasChangedRoster
+                && vote.rosterDigest().equals(context.getFounders().getDigest());
         return switch (vote.freshness()) {
-            case FRESH -> true;
-            case STALE, ERASED ->
-                !hasChangedRoster
-                        || !vote.rosterDigest().equals(context.getFounders().getDigest());
+            case FRESH -> !undoesChanges || !(isRestored || hasBackup.test(voter.getPosition()));
+            case STALE, ERASED -> !undoesChanges;
             case CUT_OFF -> false;
         };
     }
@@ -263,6 +313,11 @@ public final class RosterPoll {
                 replyCount >= sample.getMajorityCount(),
                 2 * overloadedCount > replyCount,
                 votes.stream().allMatch(received -> received.vote().recordsLost()),
+                2
+                                * votes.stream()
+                                        .filter(received -> received.vote().degraded())
+                                        .count()
+                        > votes.size(),
                 stalled,
                 findOtherSettings(response, votes.size() + (sample.includesSelf() ? 1 : 0)));
     }
@@ -340,7 +395,7 @@ public final class RosterPoll {
     }
 
     private void finishPoll(VoteTally.@Nullable Outcome outcome) {
-        downloads.values().forEach(RosterDownload::cancel);
+        cancel();
         RosterDelta delta = outcome == null ? null : outcome.accepted();
         boolean large = delta != null && isLarge(delta.changes().size(), 0);
         boolean contested =

@@ -2,15 +2,20 @@ package net.redwater.netdb.core.membership.poll;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.ClockComparison;
 import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Backoff;
@@ -29,6 +34,12 @@ public final class RosterRefresher {
 
     /** The timeout of the first attempt of an urgent poll. Each failure doubles it. */
     private static final int INITIAL_TIMEOUT_MILLIS = 900;
+
+    /** The download timeout of a wide poll. It doubles after each expiry, so that a slow link gets a large roster in the end. */
+    private static final long INITIAL_DOWNLOAD_TIMEOUT_MILLIS = 8000;
+
+    /** Also applies to a new router, which has no table to keep current and no other peers to ask. */
+    private static final long MAX_DOWNLOAD_TIMEOUT_MILLIS = 512_000;
 
     private static final int MAX_STALE_POLL_REPETITION_COUNT = 2;
     private static final long INITIAL_RETRY_MILLIS = 100;
@@ -50,6 +61,9 @@ public final class RosterRefresher {
 
     private final MembershipContext context;
     private final LocalRoster local;
+    private final MajorityLease lease;
+    private final SplitState splitState;
+    private final LongPredicate hasBackup;
     private final Consumer<RosterPoll.Result> resultListener;
     private final Consumer<ClockComparison> clockListener;
     private final PeerMonitor monitor;
@@ -61,6 +75,7 @@ public final class RosterRefresher {
     private State state = State.CONNECTED;
     private @Nullable RosterPoll poll;
     private Cancellable timer = Cancellable.NONE;
+    private long downloadTimeoutMillis = INITIAL_DOWNLOAD_TIMEOUT_MILLIS;
     private int failureCount;
     private boolean latestPollFailed;
 
@@ -69,11 +84,17 @@ public final class RosterRefresher {
     public RosterRefresher(
             MembershipContext context,
             LocalRoster local,
+            MajorityLease lease,
+            SplitState splitState,
+            LongPredicate hasBackup,
             Consumer<ClockComparison> clockListener,
             Consumer<RosterPoll.Result> resultListener) {
         this.clockListener = clockListener;
         this.context = context;
         this.local = local;
+        this.lease = lease;
+        this.hasBackup = hasBackup;
+        this.splitState = splitState;
         this.resultListener = resultListener;
         monitor = new PeerMonitor(context, this::refreshNow);
         retryBackoff = new Backoff(context.environment().random(), INITIAL_RETRY_MILLIS, MAX_RETRY_MILLIS);
@@ -95,6 +116,15 @@ public final class RosterRefresher {
             failureCount = 0;
             startAttempt();
         }
+    }
+
+    /** Discards the running poll, because the roster to which its result would apply has been replaced, and polls at once. */
+    public void restartPolling() {
+        if (poll != null) {
+            poll.cancel();
+            poll = null;
+        }
+        refreshNow();
     }
 
     /** Polls at once for a change to this router's own entry, which a narrow poll cannot decide. */
@@ -143,13 +173,18 @@ public final class RosterRefresher {
                 ? RosterPoll.Requirement.MAJORITY
                 : RosterPoll.Requirement.FRESH_MAJORITY;
         List<Contact> seeds = context.network().seeds().stream().distinct().toList();
-        startPoll(PeerSample.draw(context, seeds, WIDE_PEER_COUNT), requirement, this::handleSeedResult);
+        startPoll(
+                PeerSample.draw(context, seeds, WIDE_PEER_COUNT),
+                requirement,
+                downloadTimeoutMillis,
+                this::handleSeedResult);
     }
 
     private void pollNarrowly(Consumer<RosterPoll.Result> callback) {
         startPoll(
                 PeerSample.draw(context, local.getTable(), NARROW_PEER_COUNT),
                 RosterPoll.Requirement.MAJORITY,
+                MembershipContext.TIMEOUT_MILLIS,
                 callback);
     }
 
@@ -165,6 +200,7 @@ public final class RosterRefresher {
         startPoll(
                 PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
                 RosterPoll.Requirement.MAJORITY_OR_FRESH,
+                downloadTimeoutMillis,
                 result -> {
                     if (result.delta() != null
                             && result.freshVoteOpposed()
@@ -178,13 +214,22 @@ public final class RosterRefresher {
     }
 
     private void startPoll(
-            PeerSample sample, RosterPoll.Requirement requirement, Consumer<RosterPoll.Result> callback) {
+            PeerSample sample,
+            RosterPoll.Requirement requirement,
+            long baseDownloadTimeoutMillis,
+            Consumer<RosterPoll.Result> callback) {
         timer.cancel();
         int timeoutMillis = !isPollUrgent() || state == State.AWAITING_SEEDS
                 ? MembershipContext.TIMEOUT_MILLIS
                 : Math.min(Request.MAX_TIMEOUT_MILLIS, INITIAL_TIMEOUT_MILLIS << Math.min(failureCount, 2));
-        poll = new RosterPoll(context, local, clockListener, callback);
-        poll.start(sample, requirement, timeoutMillis);
+        poll = new RosterPoll(context, local, hasBackup, clockListener, callback);
+        poll.start(
+                sample,
+                requirement,
+                timeoutMillis,
+                local.lacksTable()
+                        ? MAX_DOWNLOAD_TIMEOUT_MILLIS
+                        : baseDownloadTimeoutMillis + 2L * context.admission().getTimeoutExtensionMillis());
     }
 
     /** Where two seeds disagree, the floodfills on which they agree decide before this router is ready. */
@@ -214,8 +259,38 @@ public final class RosterRefresher {
         }
     }
 
+    /** Removed floodfills can be most of a sample, and would confirm their old table to each other (R15). */
     private void handleResult(RosterPoll.Result result, boolean wide) {
+        RosterDelta delta = result.delta();
+        Roster roster = delta == null || !lease.isExpired() ? null : local.computeRoster(delta);
+        if (roster == null || roster.findMember(context.getOwnPosition()) == null) {
+            reportResult(result, wide);
+            return;
+        }
+        RosterPoll probingPoll = poll;
+        new QuorumProbe(context, splitState.getCommonTable(roster), reachable -> {
+                    if (!Objects.equals(poll, probingPoll)) {
+                        return;
+                    }
+                    if (reachable) {
+                        // The votes may be from before the end of a partition.
+                        lease.renewLease();
+                        failureCount = 0;
+                        startAttempt();
+                    } else {
+                        reportResult(result.toFailure(), wide);
+                    }
+                })
+                .sendProbes();
+    }
+
+    private void reportResult(RosterPoll.Result result, boolean wide) {
         RosterPoll.Availability availability = result.availability();
+        if (result.delta() != null) {
+            downloadTimeoutMillis = INITIAL_DOWNLOAD_TIMEOUT_MILLIS;
+        } else if (poll != null && poll.hasDownloadTimedOut()) {
+            downloadTimeoutMillis = Math.min(MAX_DOWNLOAD_TIMEOUT_MILLIS, 2 * downloadTimeoutMillis);
+        }
         poll = null;
         boolean wasIsolated = state == State.ISOLATED;
         latestPollFailed = result.delta() == null || local.isCutOff();
@@ -249,7 +324,7 @@ public final class RosterRefresher {
                 failureCount == 1 && network.founders().size() > network.seeds().size();
         return local.lacksTable()
                 && (availability.overloaded() || !(availability.anyReplied() || hasUntriedPeers))
-                && context.getFounders().findMember(context.getOwnPosition()) == null;
+                && !context.isFounder(context.getOwnPosition());
     }
 
     private void scheduleNextPoll(RosterPoll.Result result, boolean wide, boolean reconnected) {
@@ -279,8 +354,18 @@ public final class RosterRefresher {
         boolean retry = latestPollFailed
                 || (isIsolated() && delta != null && !delta.changes().isEmpty());
         timer = context.schedule(
-                retry ? retryBackoff.generateDelayMillis() : generateIntervalMillis(result, reconnected),
-                this::startAttempt);
+                retry ? generateRetryDelayMillis() : generateIntervalMillis(result, reconnected), this::startAttempt);
+    }
+
+    /** The polls that fail while a founder waits for backups must not delay the first one that can succeed. */
+    private long generateRetryDelayMillis() {
+        long delayMillis = retryBackoff.generateDelayMillis();
+        long timeoutLeftMillis = local.getBackupTimeoutLeftMillis();
+        if (local.isErased() && timeoutLeftMillis > 0 && timeoutLeftMillis <= delayMillis) {
+            retryBackoff.reset();
+            return timeoutLeftMillis;
+        }
+        return delayMillis;
     }
 
     private long generateIntervalMillis(RosterPoll.Result result, boolean reconnected) {

@@ -77,7 +77,8 @@ public final class RosterServer {
                 roster.getDigest(),
                 roster.getPageCount(),
                 baseIndex,
-                hotKeys.getList());
+                hotKeys.getList(),
+                local.isDegraded());
         request.reply(
                 vote.encode(), base == null ? null : encodeDelta(context.cache().getDelta(base, roster)));
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param overloaded whether the voter gets so many polls that new routers should wait
  * @param recordsLost whether the voter has just restarted with an empty record store
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
+ * @param degraded whether the voter misses so many members that some keys cannot be saved
  */
 public record Vote(
         Freshness freshness,
@@ -29,7 +30,8 @@ public record Vote(
         Digest rosterDigest,
         int pageCount,
         int baseIndex,
-        HotKeyList hotKeys) {
+        HotKeyList hotKeys,
+        boolean degraded) {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
         STALE,
@@ -43,11 +45,25 @@ public record Vote(
     private static final List<Freshness> FRESHNESS_VALUES = List.of(Freshness.values());
     private static final int OVERLOADED_FLAG = 1;
     private static final int RECORDS_LOST_FLAG = 2;
+    private static final int DEGRADED_FLAG = 4;
+
+    /** Creates the vote of a floodfill that reaches enough members. */
+    public Vote(
+            Freshness freshness,
+            boolean overloaded,
+            boolean recordsLost,
+            PeerTime time,
+            Digest rosterDigest,
+            int pageCount,
+            int baseIndex,
+            HotKeyList hotKeys) {
+        this(freshness, overloaded, recordsLost, time, rosterDigest, pageCount, baseIndex, hotKeys, false);
+    }
 
     public static Vote decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Freshness freshness = FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1));
-        int flags = reader.readBoundedU8("vote flags", OVERLOADED_FLAG | RECORDS_LOST_FLAG);
+        int flags = reader.readBoundedU8("vote flags", OVERLOADED_FLAG | RECORDS_LOST_FLAG | DEGRADED_FLAG);
         Vote vote = new Vote(
                 freshness,
                 (flags & OVERLOADED_FLAG) != 0,
@@ -56,7 +72,8 @@ public record Vote(
                 Digest.read(reader),
                 reader.readU16(),
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
-                HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT));
+                HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT),
+                (flags & DEGRADED_FLAG) != 0);
         reader.requireEnd();
         if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
             throw new MalformedMessageException(
@@ -76,7 +93,9 @@ public record Vote(
         ByteWriter writer = rosterDigest
                 .write(time.write(new ByteWriter()
                         .writeU8(FRESHNESS_VALUES.indexOf(freshness))
-                        .writeU8((overloaded ? OVERLOADED_FLAG : 0) | (recordsLost ? RECORDS_LOST_FLAG : 0))))
+                        .writeU8((overloaded ? OVERLOADED_FLAG : 0)
+                                | (recordsLost ? RECORDS_LOST_FLAG : 0)
+                                | (degraded ? DEGRADED_FLAG : 0))))
                 .writeU16(pageCount)
                 .writeU8(baseIndex);
         return hotKeys.write(writer).toByteArray();

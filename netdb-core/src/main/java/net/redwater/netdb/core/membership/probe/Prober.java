@@ -38,6 +38,10 @@ public final class Prober {
             return reply == null ? busyPositions.contains(position) : !reply.optedOut();
         }
 
+        public boolean hasReplied(long position) {
+            return replies.containsKey(position) || busyPositions.contains(position);
+        }
+
         /** Returns whether the peer has opted out, or was silent although this router was listening. */
         public boolean isAbsent(long position) {
             return !isServing(position) && (!stalled || replies.containsKey(position));

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import org.jspecify.annotations.Nullable;
 
 /** One router's roster, its recent versions, and how far it can be trusted. */
@@ -26,12 +27,17 @@ public final class LocalRoster {
     /** A floodfill undoes a removal that the majority has not made after two polls, and a router after one more. */
     private static final long DISPUTE_MILLIS = 75_000;
 
+    /** How long a founder that has lost its roster waits for backups of it, which arrive about twice a second. */
+    private static final long BACKUP_TIMEOUT_MILLIS = 5000;
+
     /** Where the roster came from. */
     public enum Origin {
         FOUNDERS,
         PARTIAL_IMPORT,
         IMPORT,
         DISK,
+        /** A founder's own earlier roster, or an excerpt of it, which another floodfill has kept. */
+        BACKUP,
         POLL
     }
 
@@ -61,9 +67,12 @@ public final class LocalRoster {
     /** Whether a restart or a long silence precedes the next poll. */
     private boolean silencePending;
 
+    private long backupDeadlineMillis = Long.MIN_VALUE / 2;
+    private int restoreCount;
     private boolean hasRunBefore;
     private boolean disputeCounted;
     private boolean cutOff;
+    private boolean degraded;
     private boolean saveScheduled;
 
     public LocalRoster(MembershipContext context, MembershipStore store, TableTimeline timeline) {
@@ -88,6 +97,9 @@ public final class LocalRoster {
         }
         store.load(MembershipStore.RowKind.ROSTER, bytes -> context.cache().decodeRoster(context.getCrypto(), bytes))
                 .forEach(roster -> initializeRoster(roster, Origin.DISK));
+        if (origin == Origin.DISK && hasLostMembers()) {
+            initializeRoster(removeLostMembers(getRoster()), Origin.DISK);
+        }
         // Like a router that has joined, it must not depend on the seeds after a restart.
         if (origin == Origin.IMPORT) {
             saveRoster();
@@ -124,7 +136,32 @@ public final class LocalRoster {
 
     /** Returns whether this router has run before, and has neither stored nor polled a roster. */
     public boolean isErased() {
-        return hasRunBefore && lacksTable();
+        return origin == Origin.BACKUP || (hasRunBefore && lacksTable());
+    }
+
+    /** Replaces a roster that has lost its later members, and revokes its confirmations. */
+    public void restoreRoster(Roster roster) {
+        if (origin != Origin.BACKUP) {
+            // The first backup may be an old one from a former member.
+            startBackupTimeout();
+            restoreCount++;
+        }
+        leaseMonotonicMillis = Long.MIN_VALUE / 2;
+        silencePending = true;
+        initializeRoster(roster, Origin.BACKUP);
+    }
+
+    public int getRestoreCount() {
+        return restoreCount;
+    }
+
+    /** Returns for how much longer a founder that has lost its roster must expect a backup, or a newer one. */
+    public long getBackupTimeoutLeftMillis() {
+        return Math.max(0, backupDeadlineMillis - context.getMonotonicMillis());
+    }
+
+    private void startBackupTimeout() {
+        backupDeadlineMillis = context.getMonotonicMillis() + BACKUP_TIMEOUT_MILLIS;
     }
 
     /** Returns whether a majority confirmed the roster within the last view lag, by a verified clock. */
@@ -155,6 +192,7 @@ public final class LocalRoster {
     public void recordRestart() {
         silencePending = true;
         hasRunBefore = true;
+        startBackupTimeout();
     }
 
     /** Returns whether this router is in its own roster and has run before, so that it may be a replica of saved records. */
@@ -202,6 +240,15 @@ public final class LocalRoster {
         leaseMonotonicMillis = Math.min(leaseMonotonicMillis, sinceMonotonicMillis);
     }
 
+    /** Returns whether so many members fail this floodfill's probes, or have opted out, that some keys cannot be saved. */
+    public boolean isDegraded() {
+        return degraded;
+    }
+
+    public void setDegraded(boolean nowDegraded) {
+        degraded = nowDegraded;
+    }
+
     public void clearCutOff() {
         cutOff = false;
     }
@@ -218,6 +265,9 @@ public final class LocalRoster {
         }
         if (origin == Origin.PARTIAL_IMPORT) {
             versions.subList(1, versions.size()).clear();
+        }
+        if (origin == Origin.BACKUP) {
+            saveRoster();
         }
         origin = Origin.POLL;
         confirmedMonotonicMillis = pollMonotonicMillis;
@@ -264,8 +314,35 @@ public final class LocalRoster {
         }
     }
 
+    /** Returns whether the roster has members that the network file declares lost, because too few would remain without them. */
+    public boolean hasLostMembers() {
+        return !findLostMembers(getRoster()).isEmpty();
+    }
+
+    private List<RosterDelta.Change> findLostMembers(Roster roster) {
+        NetworkRecovery recovery = context.network().recovery();
+        return recovery == null
+                ? List.of()
+                : roster.getMembers().stream()
+                        .filter(member -> recovery.isLost(member.getKey(), member.activationMillis()))
+                        .map(member -> RosterDelta.Change.createRemoval(member.getPosition()))
+                        .toList();
+    }
+
+    private Roster removeLostMembers(Roster roster) {
+        List<RosterDelta.Change> removals = findLostMembers(roster);
+        return roster.size() - removals.size() < NetworkRecovery.MIN_SURVIVOR_COUNT
+                ? roster
+                : context.cache().applyDelta(context.getCrypto(), roster, new RosterDelta(removals));
+    }
+
+    /** Returns the roster that {@link #applyDelta} would give. */
+    public Roster computeRoster(RosterDelta delta) {
+        return removeLostMembers(context.cache().applyDelta(context.getCrypto(), getRoster(), delta));
+    }
+
     public void applyDelta(RosterDelta delta) {
-        Roster roster = context.cache().applyDelta(context.getCrypto(), getRoster(), delta);
+        Roster roster = computeRoster(delta);
         if (!roster.equals(getRoster())) {
             versions.remove(roster);
             versions.add(0, roster);

@@ -104,6 +104,17 @@ public record MembershipContext(
         return cache.getTrustedRoster(getCrypto(), network.founders());
     }
 
+    public boolean isFounder(long position) {
+        return getFounders().findMember(position) != null;
+    }
+
+    /** Returns whether {@code roster} has a member that is no founder. */
+    public boolean hasLaterMembers(Roster roster) {
+        Roster founders = getFounders();
+        return !roster.equals(founders)
+                && roster.getMembers().stream().anyMatch(member -> founders.findMember(member.getPosition()) == null);
+    }
+
     public Cancellable schedule(long delayMillis, Runnable task) {
         return environment.scheduler().schedule(Math.max(0, delayMillis), task);
     }

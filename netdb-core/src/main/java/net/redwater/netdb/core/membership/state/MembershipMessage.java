@@ -16,7 +16,8 @@ public enum MembershipMessage {
     ANNOUNCE,
     PROBE_INDIRECTLY,
     GET_DELTA,
-    HOT_KEY;
+    HOT_KEY,
+    SYNC_BACKUP;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

@@ -3,7 +3,9 @@ package net.redwater.netdb.core.membership.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /** The rows of the {@code MEMBERSHIP} table. Peers can restore all of them, so no write is waited for. */
@@ -14,7 +16,11 @@ public final class MembershipStore {
         OWN_ENTRY('o'),
         CANDIDATE('c'),
         FORMER_MEMBER('f'),
-        CLOCK('t');
+        CLOCK('t'),
+        MAJORITY_CONTACT('m'),
+        SPLIT_START('s'),
+        ROSTER_BACKUP('b'),
+        OBSOLETE_BACKUP_TIME('w');
 
         private final int code;
 
@@ -45,6 +51,14 @@ public final class MembershipStore {
         context.environment()
                 .storage()
                 .put(Storage.Table.MEMBERSHIP, createKey(kind, position), value, Storage.WriteCallback.NONE);
+    }
+
+    public List<Long> loadTimes(RowKind kind) {
+        return load(kind, bytes -> Member.readTime(new ByteReader(bytes)));
+    }
+
+    public void putTime(RowKind kind, long wallMillis) {
+        put(kind, 0, new ByteWriter(Long.BYTES).writeLong(wallMillis).toByteArray());
     }
 
     public void delete(RowKind kind, long position) {

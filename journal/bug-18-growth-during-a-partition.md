@@ -1,0 +1,26 @@
+# Bug 18: the smaller side of a partition gave stale answers once the larger side had grown
+
+**Found by** the model tester `core`. With 4 of 9 floodfills separated, the larger side admitted 4 volunteers and saved new versions. On `0f8ccf8b`, 36 of 64
+lookups on the smaller side were stale or `NOT_FOUND`.
+
+**Cause.** A simple majority could list candidates, while a third of the table could keep confirming the old one. Newcomers displaced the silent
+members from groups, and diluted them below the third at which removals stop.
+
+**Fix.** A floodfill admits no one while the silent members are neither cut off nor too few for a read (`TableReachability.isSplit`). A candidate may be
+listed before that is detected, so the thresholds also apply to the table without such members (`SplitState`), and they refuse the stores of keys that the
+silent members could read (`Placement.isHandoverUnsafe`). The start of a split is stored, so that a restart does not end the refusal. Health reports a split on both sides.
+
+| Option | Why not |
+|---|---|
+| No listing whenever removals are blocked | After 1 of 3 founders has quit, nobody could ever join. |
+| No read lease below half of the table | With 24 of 40 crashed, lookups in intact groups would fail inside promise 1. |
+| Keep retired tables during a split | They are lost in a restart, and would add quorums to the floodfills' own publishes. |
+
+None of these was built.
+
+**Test.** `MembershipChangeTest.smallerSideMissesNoSaveAfterTheLargerOneHasGainedVolunteers`. Its first version did not reach the case of an early listing, because both sides listed the
+volunteers; they now ignore the smaller side's probes. On real processes, 20 of the 64 publishes are saved, and all their lookups on the smaller side are `UNAVAILABLE`.
+
+**Cost.** Volunteers wait while a third of the floodfills, and at least 4 or half, are silent. Votes have a new flag, and earlier releases discard a vote that sets it. `state.db` has a new row.
+
+**Not covered.** A split that takes over 60 s to detect, and members that change sides during it.

@@ -1,0 +1,115 @@
+package net.redwater.netdb.core.membership.backup;
+
+import java.util.Comparator;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.state.LocalRoster;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.wire.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/** A founder's part: it issues backups while its roster has later members, and restores the newest one if it has forgotten them. */
+public final class BackupIssuer {
+    /** One poll of the seeds, and one of the founders. */
+    private static final int INITIAL_POLL_COUNT = 2;
+
+    private final MembershipContext context;
+    private final LocalRoster local;
+    private final MembershipStore store;
+    private final Runnable restoreListener;
+
+    /** The backups up to this time are from before this founder saw the last later member leave, or have been restored. */
+    private long obsoleteWallMillis = Long.MIN_VALUE;
+
+    private @Nullable RosterBackup backup;
+    private @Nullable Roster observedRoster;
+    private int failedPollCount;
+    private boolean polled;
+
+    public BackupIssuer(MembershipContext context, LocalRoster local, MembershipStore store, Runnable restoreListener) {
+        this.context = context;
+        this.local = local;
+        this.store = store;
+        this.restoreListener = restoreListener;
+    }
+
+    public void load() {
+        store.loadTimes(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME)
+                .forEach(wallMillis -> obsoleteWallMillis = wallMillis);
+    }
+
+    /** No backup is restored before the seeds and the founders have been polled, because they may know the current roster. */
+    public void recordPoll(boolean succeeded) {
+        polled = polled || succeeded || ++failedPollCount == INITIAL_POLL_COUNT;
+    }
+
+    public void handleRosterChange() {
+        Roster roster = local.getRoster();
+        if (roster.equals(observedRoster) || local.isErased() || !context.isFounder(context.getOwnPosition())) {
+            return;
+        }
+        observedRoster = roster;
+        long wallMillis =
+                Math.max(context.getWallMillis(), (backup == null ? obsoleteWallMillis : backup.issueWallMillis()) + 1);
+        if (context.hasLaterMembers(roster)) {
+            Roster excerpt = selectExcerpt(roster);
+            if (backup == null || backup.contentId() != excerpt.getDigest().high()) {
+                backup = RosterBackup.create(context, excerpt.getDigest().high(), wallMillis, excerpt.getMembers());
+            }
+        } else if (backup != null) {
+            backup = null;
+            obsoleteWallMillis = wallMillis;
+            store.putTime(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME, wallMillis);
+        }
+    }
+
+    public void handleRequest(IncomingRequest request, ByteReader reader) {
+        Member holder = local.getRoster().findMember(reader.readLong());
+        long heldContentId = reader.readLong();
+        long heldWallMillis = Member.readTime(reader);
+        reader.requireEnd();
+        if (backup != null) {
+            boolean isDue = heldContentId != backup.contentId()
+                    && local.isFresh()
+                    && holder != null
+                    && request.isSentBy(holder.getContact());
+            request.reply(BackupVerdict.KEEP.encode(), isDue ? backup.encode() : null);
+        } else if (heldContentId == RosterBackup.NO_CONTENT_ID
+                || !polled
+                || !context.isFounder(context.getOwnPosition())) {
+            request.reply(BackupVerdict.KEEP.encode(), null);
+        } else if (heldWallMillis > obsoleteWallMillis) {
+            request.requestUpload(bytes -> {
+                restoreBackup(context.decodeOrNull(() -> RosterBackup.decode(bytes)));
+                request.reply(BackupVerdict.RESTORING.encode(), null);
+            });
+        } else {
+            request.reply((local.isFresh() ? BackupVerdict.DELETE : BackupVerdict.KEEP).encode(), null);
+        }
+    }
+
+    private void restoreBackup(@Nullable RosterBackup offered) {
+        if (offered != null
+                && backup == null
+                && offered.issueWallMillis() > obsoleteWallMillis
+                && offered.isAuthentic(context)) {
+            obsoleteWallMillis = offered.issueWallMillis();
+            local.restoreRoster(new Roster(context.getCrypto(), offered.members()));
+            restoreListener.run();
+        }
+    }
+
+    /** Of a large roster, the oldest later members are kept: they change least, and are the hardest for Sybils to become. */
+    private Roster selectExcerpt(Roster roster) {
+        return new Roster(
+                context.getCrypto(),
+                roster.getMembers().stream()
+                        .sorted(Comparator.<Member, Boolean>comparing(member -> context.isFounder(member.getPosition()))
+                                .thenComparingLong(Member::getOptInMillis))
+                        .limit(RosterBackup.MAX_MEMBER_COUNT)
+                        .sorted(Comparator.comparing(Member::getPosition, Long::compareUnsigned))
+                        .toList());
+    }
+}

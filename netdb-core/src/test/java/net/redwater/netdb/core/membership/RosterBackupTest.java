@@ -1,0 +1,110 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the holders of a founder's backups can and cannot make it believe. */
+class RosterBackupTest {
+    private final MembershipCluster cluster = MembershipCluster.start(3, 6);
+    private final List<MembershipRouter> founders = cluster.getRouters(0, 3);
+    private final MembershipRouter holder = cluster.getRouter(3);
+
+    RosterBackupTest() {
+        cluster.getRunningRouters().forEach(MembershipRouter::authenticateQueries);
+    }
+
+    @Test
+    void alteredBackupIsIgnored() {
+        admitVolunteers(3, 4);
+        holder.crash();
+        assertThat(getBackups()).hasSize(3);
+        getBackups().forEach(backup -> backup[backup.length - 1] ^= 1);
+        holder.restart();
+
+        eraseFounders();
+        cluster.advanceTime(20_000);
+
+        assertThat(founders)
+                .allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0 && founder.isOperational());
+    }
+
+    @Test
+    void newestBackupWinsOverThatOfAFormerMember() {
+        admitVolunteers(3, 4);
+        holder.crash();
+        cluster.waitForAgreement(3, 105_000);
+        cluster.getRouters(4, 9).forEach(MembershipRouter::optIn);
+        cluster.waitForAgreement(8, MembershipCluster.ESTABLISHMENT_MILLIS);
+        cluster.partition(cluster.getRouters(0, 4));
+        holder.restart();
+        eraseFounders();
+        cluster.waitUntil(
+                () -> founders.stream()
+                        .allMatch(founder -> founder.getFloodfills().size() == 4),
+                4000);
+
+        cluster.healPartition();
+
+        cluster.waitUntil(
+                () -> founders.stream()
+                        .anyMatch(founder -> founder.getMembership().isReadable()),
+                10_000);
+        assertThat(founders).allMatch(founder -> founder.getFloodfills().size() == 8);
+    }
+
+    @Test
+    void foundersThatSawTheLastLaterMemberLeaveRefuseItsBackup() {
+        admitVolunteers(3, 4);
+        holder.crash();
+        cluster.waitForAgreement(3, 105_000);
+        cluster.advanceTime(5000);
+
+        founders.forEach(MembershipRouter::restart);
+        holder.restart();
+
+        cluster.waitForAgreement(3, 10_000);
+        cluster.waitUntil(() -> getBackups().isEmpty(), 5000);
+        assertThat(founders).allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0);
+    }
+
+    @Test
+    void excerptOfALargeRosterLeadsToTheWholeRoster() {
+        IntStream.range(9, 70).forEach(index -> cluster.addRouter().start());
+        admitVolunteers(3, 70);
+
+        eraseFounders();
+
+        cluster.waitUntil(
+                () -> founders.stream()
+                        .anyMatch(founder -> founder.getMembership().isReadable()),
+                15_000);
+        assertThat(founders)
+                .noneMatch(founder -> founder.getMembership().isReadable()
+                        && founder.getFloodfills().size() < 70);
+        cluster.waitForAgreement(70, 10_000);
+    }
+
+    private List<byte[]> getBackups() {
+        return holder.getStoredRows().entrySet().stream()
+                .filter(row -> row.getKey()[0] == 'b')
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private void admitVolunteers(int startIndex, int endIndex) {
+        cluster.getRouters(startIndex, endIndex).forEach(MembershipRouter::optIn);
+        cluster.waitForAgreement(endIndex, MembershipCluster.ESTABLISHMENT_MILLIS + 10_000);
+    }
+
+    private void eraseFounders() {
+        for (MembershipRouter founder : founders) {
+            founder.crash();
+            founder.getStoredRows().clear();
+            founder.restart();
+        }
+    }
+}

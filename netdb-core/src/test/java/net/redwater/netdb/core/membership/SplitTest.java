@@ -1,0 +1,136 @@
+package net.redwater.netdb.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.wire.Endpoint;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Outages of a third of the floodfills or more, in which neither side is cut off (R15). */
+class SplitTest {
+    @Test
+    void threeSidesKeepOneTableAndReportTheSplit() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        List<Set<Endpoint>> sides = Stream.of(0, 3, 6)
+                .map(index -> MembershipCluster.getEndpoints(cluster.getRouters(index, index + 3)))
+                .toList();
+        cluster.getNetwork()
+                .setFilter(datagram -> sides.stream()
+                        .anyMatch(side -> side.contains(datagram.source()) && side.contains(datagram.destination())));
+        cluster.assertThroughout(
+                2 * MembershipCluster.LOSS_TIMEOUT_MILLIS,
+                router -> assertThat(router.getFloodfills()).hasSize(9));
+        assertThat(cluster.getRunningRouters())
+                .allSatisfy(router ->
+                        assertThat(router.getMembership().findProblem()).contains("split"));
+
+        cluster.healPartition();
+
+        cluster.waitForAgreement(9, 5000);
+        cluster.waitUntilAll(router -> router.getMembership().findProblem() == null, 10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 4", "41, 20"})
+    void minorityStopsAnsweringBeforeItsRemovalAlsoAcrossARestart(int founderCount, int minorityCount) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 0);
+        cluster.advanceTime(60_000);
+        List<MembershipRouter> minority = cluster.getRouters(0, minorityCount);
+        cluster.partition(minority);
+        cluster.waitUntil(
+                () -> cluster.getRouter(minorityCount).getFloodfills().size() < founderCount,
+                MembershipCluster.LOSS_TIMEOUT_MILLIS + 60_000);
+        assertThat(minority).noneMatch(router -> router.getMembership().isReadable());
+
+        minority.forEach(MembershipRouter::restart);
+        cluster.assertThroughout(
+                120_000,
+                router -> assertThat(router.getMembership().isReadable()).isEqualTo(!minority.contains(router)));
+
+        cluster.healPartition();
+        cluster.waitForAgreement(founderCount, MembershipCluster.RETURN_MILLIS + 60_000);
+    }
+
+    @Test
+    void majorityThatReturnsBehindAPartitionHasTheSurvivorsTable() {
+        MembershipCluster cluster = MembershipCluster.start(20, 0);
+        cluster.advanceTime(60_000);
+        List<MembershipRouter> majority = cluster.getRouters(0, 17);
+        majority.forEach(MembershipRouter::crash);
+        cluster.advanceTime(MembershipCluster.LOSS_TIMEOUT_MILLIS + 60_000);
+
+        cluster.partition(majority);
+        majority.forEach(MembershipRouter::restart);
+        cluster.waitUntil(() -> majority.stream().allMatch(MembershipRouter::isOperational), 5000);
+
+        assertThat(cluster.getRouters(17, 20))
+                .allMatch(router -> router.getFloodfills().size() == 20
+                        && !router.getMembership().isReadable());
+        cluster.healPartition();
+        cluster.waitForAgreement(20, 5000);
+    }
+
+    @Test
+    void survivorsThatRestartedAtDifferentTimesAgreeOnTheRemoval() {
+        MembershipCluster cluster = MembershipCluster.start(11, 0);
+        cluster.getRouters(6, 11).forEach(MembershipRouter::crash);
+        cluster.advanceTime(360_000);
+        for (MembershipRouter survivor : cluster.getRouters(2, 6)) {
+            survivor.restart();
+            cluster.advanceTime(5000);
+        }
+        cluster.waitUntil(() -> cluster.getRouter(0).getFloodfills().size() == 6, 240_000);
+
+        cluster.assertThroughout(
+                MembershipCluster.LOSS_TIMEOUT_MILLIS,
+                router -> assertThat(cluster.getRouter(0).getFloodfills()).hasSize(6));
+        cluster.waitForAgreement(6, 60_000);
+    }
+
+    @Test
+    void earlyRemovalOfALostThirdIsUndoneWhenItReturns() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        cluster.partition(cluster.getRouters(5, 9));
+        cluster.advanceTime(300_000);
+        cluster.getRouters(1, 5).forEach(MembershipRouter::restart);
+        cluster.waitUntil(() -> cluster.getRouter(0).getFloodfills().size() == 5, 320_000);
+
+        cluster.healPartition();
+
+        cluster.waitForAgreement(9, 80_000);
+    }
+
+    @Test
+    void recoveryWithUnknownSurvivorsIsReportedAndRemovesNoOne() {
+        MembershipCluster cluster = MembershipCluster.start(5, 2);
+        cluster.declareSurvivors(cluster.getRouters(4, 7));
+
+        cluster.getRouter(0).restart();
+
+        cluster.waitForAgreement(5, 5000);
+        assertThat(cluster.getRouter(0).getMembership().findProblem()).contains("recovery is ignored");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 3", "8, 5", "8, 6"})
+    void mostFloodfillsMoveAtOnce(int founderCount, int movedCount) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 0);
+        List<MembershipRouter> moved = cluster.getRouters(0, movedCount);
+        moved.forEach(MembershipRouter::moveToNewHost);
+        cluster.advanceTime(30_000);
+
+        moved.forEach(router -> router.start(Membership::recordRestart).optIn());
+
+        cluster.waitUntilAll(
+                router -> moved.stream()
+                        .allMatch(other -> router.getMembership()
+                                .getTable()
+                                .hasEndpoint(other.getContact().endpoint())),
+                90_000);
+        cluster.waitForAgreement(founderCount, 5000);
+    }
+}
