@@ -1,5 +1,7 @@
 package net.redwater.netdb.router;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Delegation;
-import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -15,6 +16,7 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.router.storage.ErasableStorage;
 
 /** Persists each registered service under its private key. Used only on the loop. */
@@ -26,13 +28,20 @@ final class RegistrationStore {
 
     private final ErasableStorage storage;
     private final CryptoSuite crypto;
+    private final LossReporter lossReporter;
+
+    /** Durably tells the operator that a registration is lost. */
+    interface LossReporter {
+        void reportLoss() throws IOException;
+    }
 
     record Row(ServiceIdentity service, ServiceRecord record, HostRole role) {}
 
     /** {@code storage} must be a namespace that the core does not use. */
-    RegistrationStore(ErasableStorage storage, CryptoSuite crypto) {
+    RegistrationStore(ErasableStorage storage, CryptoSuite crypto, LossReporter lossReporter) {
         this.storage = storage;
         this.crypto = crypto;
+        this.lossReporter = lossReporter;
     }
 
     /** Returns one row per service. */
@@ -42,9 +51,13 @@ final class RegistrationStore {
             // Release 0.1.0 marked a withdrawal with an empty record, which a crash could leave in place.
             if (value.length == 0) {
                 storage.erase(TABLE, key, Storage.WriteCallback.NONE);
-            } else {
+                return;
+            }
+            try {
                 Row row = decodeRow(ServiceIdentity.decode(crypto, key), value);
                 rows.merge(row.service().address(), row, this::keepNewerKey);
+            } catch (MalformedMessageException | IllegalArgumentException exception) {
+                eraseDamagedRow(key);
             }
         });
         return rows.values();
@@ -76,6 +89,16 @@ final class RegistrationStore {
         return delegation == null ? 0 : delegation.getIssuedAtMillis();
     }
 
+    /** One damaged row must not stop the other services, and no call could erase its key later. */
+    private void eraseDamagedRow(byte[] key) {
+        try {
+            lossReporter.reportLoss();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        storage.erase(TABLE, key, Storage.WriteCallback.NONE);
+    }
+
     /** A crash during the replacement of a key leaves both rows. */
     private Row keepNewerKey(Row first, Row second) {
         boolean firstIsNewer = getIssuedAtMillis(first.service()) > getIssuedAtMillis(second.service());
@@ -86,13 +109,13 @@ final class RegistrationStore {
     private static Row decodeRow(ServiceIdentity service, byte[] value) {
         ByteReader reader = new ByteReader(value);
         if (reader.readU8() != FORMAT_MARKER) {
-            return new Row(service, ServiceRecord.decode(value, EntryPoint.RECORD_EXPIRY), HostRole.PRIMARY);
+            return new Row(service, ServiceRecord.decodeStored(value), HostRole.PRIMARY);
         }
         HostRole role = reader.readBoolean() ? HostRole.STANDBY : HostRole.PRIMARY;
         List<ClientPublicKey> clients = reader.readBoolean()
                 ? reader.readList(() -> ClientPublicKey.of(reader.readBytes(CryptoSuite.KEY_BYTES)))
                 : null;
-        ServiceRecord record = ServiceRecord.decode(reader.readRemainingBytes(), EntryPoint.RECORD_EXPIRY);
+        ServiceRecord record = ServiceRecord.decodeStored(reader.readRemainingBytes());
         return new Row(service, new ServiceRecord(record.entryPoints(), record.options(), clients), role);
     }
 }

@@ -105,7 +105,7 @@ public final class Router implements AutoCloseable {
                 durabilityGate,
                 resources.createRegistrationStore(),
                 this::createPublisher);
-        options = new RouterOptions(dispatcher, environment, node::setOptions);
+        options = new RouterOptions(dispatcher, environment, resources.getOptionsMirror(), node::setOptions);
         samples = new SampleDispatcher(dispatcher, node);
         socket.setReceiver(node::handleDatagram);
         node.start(resources.isFirstStart());

@@ -3,11 +3,12 @@ package net.redwater.netdb.router;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -18,6 +19,10 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.router.storage.MirroredRow;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The options in this router's public record, with which an overlay describes its transports, keys and capabilities. They
@@ -27,33 +32,45 @@ public final class RouterOptions {
     /** The limit on the UTF-8 bytes of all names and values, plus 4 bytes per option. A larger record would not be sampled. */
     public static final int MAX_BYTES = RelayRecord.MAX_OPTION_BYTES;
 
+    private static final Logger LOG = LoggerFactory.getLogger(RouterOptions.class);
     private static final byte[] STORAGE_KEY = "router-options".getBytes(StandardCharsets.US_ASCII);
     private static final long CALL_TIMEOUT_MILLIS = 9800;
     private static final Failure NOT_DURABLE = new Failure.Unavailable(
-            "the options could not be written to the data directory, so a restart may undo the change");
+            "the options could not be written to the data directory; the router keeps retrying, but until it is healthy a restart may undo the change");
     private static final Failure NOT_PUBLISHED = new Failure.Unavailable(
             "the options are set, but the router has not published its record yet; it keeps retrying");
 
     private final CallDispatcher dispatcher;
     private final Environment environment;
+    private final MirroredRow mirror;
     private final BiConsumer<Map<String, String>, Consumer<OperationResult>> publisher;
 
     // Used only on the loop. Calls are bounded by the dispatcher, and removed by their result or their timeout.
-    private final Set<Consumer<PublishResult>> waitingCalls = new LinkedHashSet<>();
+    private final NavigableMap<Long, Consumer<PublishResult>> callsByNumber = new TreeMap<>();
+    private long lastCallNumber;
+    private long durableCallNumber;
+    private boolean writing;
     private Map<String, String> options = Map.of();
 
     /** Runs on the loop, and passes the stored options to {@code publisher}. */
     RouterOptions(
             CallDispatcher dispatcher,
             Environment environment,
+            MirroredRow mirror,
             BiConsumer<Map<String, String>, Consumer<OperationResult>> publisher) {
         this.dispatcher = dispatcher;
         this.environment = environment;
+        this.mirror = mirror;
         this.publisher = publisher;
         environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
             if (Arrays.equals(key, STORAGE_KEY)) {
-                options = RecordOptions.read(new ByteReader(value));
+                loadOptions(value);
             }
+        });
+        mirror.findLostValue().ifPresent(value -> {
+            LOG.warn("state.db has lost a change of the router's options, which is restored from options.changes");
+            loadOptions(value);
+            writeOptions(Storage.WriteCallback.NONE);
         });
         publisher.accept(options, result -> {});
     }
@@ -65,7 +82,8 @@ public final class RouterOptions {
 
     /**
      * Replaces all options, and returns the result of publishing the record. {@link Failure.Rejected} for options over
-     * {@link #MAX_BYTES} changes nothing. After another failure the options are set, and the router keeps retrying.
+     * {@link #MAX_BYTES} or with an unpaired surrogate changes nothing.
+     * After another failure the options are set, and the router keeps retrying.
      */
     public CompletableFuture<PublishResult> replace(Map<String, String> newOptions) {
         return replace(newOptions, CallTimeout.DEFAULT);
@@ -99,38 +117,79 @@ public final class RouterOptions {
                 timeout);
     }
 
-    private void setOptions(Map<String, String> newOptions, Consumer<PublishResult> callback) {
-        long byteCount = RecordOptions.countBytes(newOptions);
-        if (byteCount > MAX_BYTES) {
-            callback.accept(new Failure.Rejected("options would have " + byteCount + " bytes, expected at most "
-                    + MAX_BYTES + "; each counts 4 bytes, its name and its value"));
-            return;
+    private void loadOptions(byte[] value) {
+        try {
+            options = RecordOptions.readStored(new ByteReader(value));
+        } catch (MalformedMessageException exception) {
+            LOG.error("The router's stored options are damaged, so set them again: {}", exception.getMessage());
         }
-        options = newOptions;
-        environment
-                .scheduler()
-                .schedule(
-                        CALL_TIMEOUT_MILLIS,
-                        () -> callback.accept(waitingCalls.remove(callback) ? NOT_PUBLISHED : NOT_DURABLE));
-        ByteWriter writer = new ByteWriter();
-        RecordOptions.write(newOptions, writer);
-        environment.storage().put(Storage.Table.ROUTER_STATE, STORAGE_KEY, writer.toByteArray(), durable -> {
-            if (durable) {
-                waitingCalls.add(callback);
-            } else {
-                callback.accept(NOT_DURABLE);
+    }
+
+    private void setOptions(Map<String, String> newOptions, Consumer<PublishResult> callback) {
+        findRejection(newOptions).ifPresentOrElse(callback, () -> {
+            options = newOptions;
+            long callNumber = ++lastCallNumber;
+            callsByNumber.put(callNumber, callback);
+            environment
+                    .scheduler()
+                    .schedule(
+                            CALL_TIMEOUT_MILLIS,
+                            () -> completeCalls(
+                                    callNumber,
+                                    callNumber,
+                                    callNumber <= durableCallNumber ? NOT_PUBLISHED : NOT_DURABLE));
+            if (!writing) {
+                writeAndPublishOptions();
             }
-            publishOptions();
         });
     }
 
-    /** A record with the current options also completes the earlier calls, whose publishes it supersedes. */
-    private void publishOptions() {
-        List<Consumer<PublishResult>> calls = List.copyOf(waitingCalls);
-        publisher.accept(
-                options,
-                result -> calls.stream()
-                        .filter(waitingCalls::remove)
-                        .forEach(call -> call.accept(ResultMapper.toPublishResult(result))));
+    private static Optional<Failure> findRejection(Map<String, String> newOptions) {
+        long byteCount;
+        try {
+            byteCount = RecordOptions.countBytes(newOptions);
+        } catch (IllegalArgumentException exception) {
+            return Optional.of(new Failure.Rejected(String.valueOf(exception.getMessage())));
+        }
+        return byteCount <= MAX_BYTES
+                ? Optional.empty()
+                : Optional.of(new Failure.Rejected("options would have " + byteCount + " bytes, expected at most "
+                        + MAX_BYTES + "; each counts 4 bytes, its name and its value"));
+    }
+
+    /** The calls that arrive during one write share the next write and its publish. */
+    private void writeAndPublishOptions() {
+        long callNumber = lastCallNumber;
+        Map<String, String> writtenOptions = options;
+        writing = true;
+        writeOptions(durable -> {
+            writing = false;
+            if (durable) {
+                durableCallNumber = callNumber;
+            } else {
+                completeCalls(durableCallNumber + 1, callNumber, NOT_DURABLE);
+            }
+            // This record also completes the earlier calls, whose publishes it supersedes.
+            publisher.accept(
+                    writtenOptions, result -> completeCalls(1, callNumber, ResultMapper.toPublishResult(result)));
+            if (lastCallNumber > callNumber) {
+                writeAndPublishOptions();
+            }
+        });
+    }
+
+    private void writeOptions(Storage.WriteCallback callback) {
+        ByteWriter writer = new ByteWriter();
+        RecordOptions.write(options, writer);
+        byte[] value = writer.toByteArray();
+        environment.storage().put(Storage.Table.ROUTER_STATE, STORAGE_KEY, value, Storage.WriteCallback.NONE);
+        // Last, because a count that is durable without its options would hide their loss.
+        mirror.recordChange(value, callback);
+    }
+
+    private void completeCalls(long firstNumber, long lastNumber, PublishResult result) {
+        Map<Long, Consumer<PublishResult>> calls = callsByNumber.subMap(firstNumber, true, lastNumber, true);
+        calls.values().forEach(callback -> callback.accept(result));
+        calls.clear();
     }
 }

@@ -18,6 +18,7 @@ import net.redwater.netdb.router.runtime.SystemClock;
 import net.redwater.netdb.router.runtime.UdpSocket;
 import net.redwater.netdb.router.storage.CorruptionCheck;
 import net.redwater.netdb.router.storage.ErasableStorage;
+import net.redwater.netdb.router.storage.MirroredRow;
 import net.redwater.netdb.router.storage.RollbackDetector;
 import net.redwater.netdb.router.storage.SplitStorage;
 import net.redwater.netdb.router.storage.SqliteDatabase;
@@ -47,6 +48,7 @@ final class RouterResources implements AutoCloseable {
     private final StorageMonitor recordStorage;
     private final StorageMonitor stateStorage;
     private final RollbackDetector registryStorage;
+    private final MirroredRow optionsMirror;
 
     RouterResources(DataDirectory directory, Endpoint udpListen) throws IOException {
         try {
@@ -62,8 +64,14 @@ final class RouterResources implements AutoCloseable {
             recordStorage = createMonitor(recordDatabase, recordDatabase.createStorage(CORE_NAMESPACE, scheduler));
             coreStateStorage = stateDatabase.createStorage(CORE_NAMESPACE, scheduler);
             stateStorage = createMonitor(stateDatabase, coreStateStorage);
-            registryStorage = new RollbackDetector(
-                    stateDatabase.createStorage(REGISTRY_NAMESPACE, scheduler), stateFile.resolveSibling("."));
+            registryStorage =
+                    new RollbackDetector(stateDatabase, REGISTRY_NAMESPACE, scheduler, stateFile.resolveSibling("."));
+            optionsMirror = new MirroredRow(
+                    stateDatabase,
+                    REGISTRY_NAMESPACE,
+                    scheduler,
+                    "router-options",
+                    stateFile.resolveSibling("options.changes"));
             socket = addResource(loop.bind(udpListen));
             // Last, so that a start that fails above keeps the marker.
             firstStart = directory.consumeFirstStartMarker();
@@ -92,7 +100,11 @@ final class RouterResources implements AutoCloseable {
     }
 
     RegistrationStore createRegistrationStore() {
-        return new RegistrationStore(registryStorage, loop.getCrypto());
+        return new RegistrationStore(registryStorage, loop.getCrypto(), registryStorage::reportLoss);
+    }
+
+    MirroredRow getOptionsMirror() {
+        return optionsMirror;
     }
 
     /** Reports whether the registrations and the restrictions of readers are durable. Runs on the loop. */

@@ -13,9 +13,11 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordOptions;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.router.storage.ErasableStorage;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class RegistrationStoreTest {
 
     private final CryptoSuite crypto = new StandardCryptoSuite();
     private final ServiceIdentity master = ServiceIdentity.derive(crypto, new byte[32]);
+    private int reportedLossCount;
 
     @Test
     void readsARowOfRelease010AndErasesItsKeyOnceADelegationIsStored(@TempDir Path directory) throws Exception {
@@ -36,7 +39,7 @@ class RegistrationStoreTest {
                 storage -> storage.put(
                         Storage.Table.ROUTER_STATE, master.seed(), RECORD.encode(), Storage.WriteCallback.NONE));
         runOnDatabase(directory, storage -> {
-            RegistrationStore store = new RegistrationStore(storage, crypto);
+            RegistrationStore store = createStore(storage);
             assertThat(store.loadRows()).singleElement().satisfies(row -> {
                 assertThat(row.service().seed()).isEqualTo(master.seed());
                 assertThat(row.record()).isEqualTo(RECORD);
@@ -46,7 +49,7 @@ class RegistrationStoreTest {
         });
         runOnDatabase(
                 directory,
-                storage -> assertThat(new RegistrationStore(storage, crypto).loadRows())
+                storage -> assertThat(createStore(storage).loadRows())
                         .singleElement()
                         .satisfies(row -> assertThat(row.service().encode()).isEqualTo(delegated.encode())));
         runOnDatabase(directory, storage -> {
@@ -54,6 +57,29 @@ class RegistrationStoreTest {
             storage.load(Storage.Table.ROUTER_STATE, (key, value) -> keys.add(key));
             assertThat(keys).containsExactly(delegated.encode());
         });
+    }
+
+    @Test
+    void loadsRowWithRepeatedOptionNameAndReportsDamagedRowOnce(@TempDir Path directory) throws Exception {
+        ByteWriter repeatedName = new ByteWriter().writeBytes(RECORD.encode());
+        RecordOptions.write(RECORD.options(), repeatedName);
+        runOnDatabase(directory, storage -> {
+            storage.put(RegistrationStore.TABLE, master.seed(), repeatedName.toByteArray(), Storage.WriteCallback.NONE);
+            storage.put(RegistrationStore.TABLE, new byte[33], RECORD.encode(), Storage.WriteCallback.NONE);
+        });
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            runOnDatabase(
+                    directory,
+                    storage -> assertThat(createStore(storage).loadRows())
+                            .extracting(RegistrationStore.Row::record)
+                            .containsExactly(RECORD));
+            assertThat(reportedLossCount).isEqualTo(1);
+        }
+    }
+
+    private RegistrationStore createStore(ErasableStorage storage) {
+        return new RegistrationStore(storage, crypto, () -> reportedLossCount++);
     }
 
     private static void runOnDatabase(Path directory, Consumer<ErasableStorage> action) throws Exception {

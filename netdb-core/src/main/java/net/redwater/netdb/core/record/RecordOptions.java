@@ -27,7 +27,7 @@ public final class RecordOptions {
         }
     }
 
-    /** Returns the size of the encoded {@code options}. */
+    /** Returns the size of the encoded {@code options}, or throws {@link IllegalArgumentException} if UTF-8 cannot encode them. */
     public static long countBytes(Map<String, String> options) {
         long byteCount = 0;
         for (Map.Entry<String, String> option : options.entrySet()) {
@@ -51,7 +51,20 @@ public final class RecordOptions {
         return options;
     }
 
+    /** Like {@link #read}, but a repeated name has its last value. Earlier releases stored each unpaired surrogate as "?". */
+    public static Map<String, String> readStored(ByteReader reader) {
+        Map<String, String> options = new TreeMap<>();
+        while (reader.getRemaining() > 0) {
+            options.put(readText(reader), readText(reader));
+        }
+        return options;
+    }
+
     private static byte[] encodeText(String text) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw new IllegalArgumentException(
+                    "an option's name or value has an unpaired surrogate, expected valid Unicode text");
+        }
         return text.getBytes(StandardCharsets.UTF_8);
     }
 

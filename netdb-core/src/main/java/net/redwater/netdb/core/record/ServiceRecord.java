@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,11 @@ public record ServiceRecord(
 
     /** Parses the plaintext of a record that is within the size limit and expires at {@code recordExpiryMillis}. */
     public static ServiceRecord decode(byte[] plaintext, long recordExpiryMillis) {
+        return decode(plaintext, recordExpiryMillis, RecordOptions::read);
+    }
+
+    private static ServiceRecord decode(
+            byte[] plaintext, long recordExpiryMillis, Function<ByteReader, Map<String, String>> optionsReader) {
         ByteReader reader = new ByteReader(plaintext);
         List<EntryPoint> entryPoints = new ArrayList<>();
         for (int count = reader.readBoundedU8("entry point count", MAX_ENTRY_POINTS); count > 0; count--) {
@@ -73,7 +79,12 @@ public record ServiceRecord(
                             ? new EntryPoint(entryPoint.gateway(), entryPoint.tunnelId(), recordExpiryMillis)
                             : entryPoint);
         }
-        return new ServiceRecord(entryPoints, RecordOptions.read(reader));
+        return new ServiceRecord(entryPoints, optionsReader.apply(reader));
+    }
+
+    /** Parses a record that this router has stored in order to publish it. */
+    public static ServiceRecord decodeStored(byte[] plaintext) {
+        return decode(plaintext, EntryPoint.RECORD_EXPIRY, RecordOptions::readStored);
     }
 
     @Override

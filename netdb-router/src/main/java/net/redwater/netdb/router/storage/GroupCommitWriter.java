@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class GroupCommitWriter {
     private final Connection connection;
     private final int maxQueuedBytes;
     private final CompletableFuture<Void> termination;
+    private final List<Runnable> commitListeners = new CopyOnWriteArrayList<>();
 
     /** Used only by the writer's thread, and closed with the connection. */
     private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
@@ -89,6 +91,10 @@ final class GroupCommitWriter {
             write.completionHandler().accept(false);
         }
         return sequence;
+    }
+
+    void addCommitListener(Runnable listener) {
+        commitListeners.add(listener);
     }
 
     synchronized boolean isDurable(long sequence) {
@@ -182,6 +188,7 @@ final class GroupCommitWriter {
         boolean durable = writes.isEmpty() || tryExecute(() -> commitBatch(writes));
         if (durable) {
             failedWrites.getWrites().clear();
+            commitListeners.forEach(Runnable::run);
         } else {
             batch.writes().forEach(write -> retainWrite(failedWrites, write));
         }

@@ -1,54 +1,45 @@
 package net.redwater.netdb.router.storage;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.router.config.PrivateFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Detects that the registered services were lost with an emptied, deleted or restored database. It counts their changes in the
- * database, and copies each durable count to a file. That file can only lag, so a crash raises no false alarm. Used only on the loop.
- */
+/** Detects that the registered services were lost with an emptied, deleted or restored database. Used only on the loop. */
 public final class RollbackDetector implements ErasableStorage {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
-    private static final Table COUNT_TABLE = Table.VERSIONS;
-    private static final byte[] COUNT_KEY = "change-count".getBytes(StandardCharsets.US_ASCII);
 
     private final ErasableStorage storage;
-    private final Path countFile;
+    private final MirroredRow changes;
     private final Path alarmFile;
-    private long changeCount;
 
-    /** The caller must not use the table {@code VERSIONS} of {@code storage}. */
-    public RollbackDetector(ErasableStorage storage, Path directory) throws IOException {
-        this.storage = storage;
-        countFile = directory.resolve("services.changes");
+    /** The caller must not use the table {@code VERSIONS}. */
+    public RollbackDetector(SqliteDatabase database, long namespace, Executor loop, Path directory) throws IOException {
+        storage = database.createStorage(namespace, loop);
+        changes = new MirroredRow(database, namespace, loop, "change-count", directory.resolve("services.changes"));
         alarmFile = directory.resolve("services.lost");
-        storage.load(COUNT_TABLE, (key, value) -> {
-            if (Arrays.equals(key, COUNT_KEY) && value.length == Long.BYTES) {
-                changeCount = new ByteReader(value).readLong();
-            }
-        });
-        String text = Files.exists(countFile) ? Files.readString(countFile, StandardCharsets.ISO_8859_1) : "";
-        if (text.matches("[0-9]{1,18}") && Long.parseLong(text) > changeCount) {
-            Files.move(countFile, alarmFile, StandardCopyOption.REPLACE_EXISTING);
+        if (changes.findLostValue().isPresent()) {
+            reportLoss();
+            countChange();
         }
         findProblem().ifPresent(LOG::error);
+    }
+
+    /** Makes the router unhealthy. It waits for the disk, so it suits only the start. */
+    public void reportLoss() throws IOException {
+        PrivateFiles.replaceFile(alarmFile, "");
     }
 
     /** The problem outlasts restarts, until the operator deletes its file. Callable on any thread. */
     public Optional<String> findProblem() {
         return Files.exists(alarmFile)
                 ? Optional.of(
-                        "Registered services were lost or reverted, because state.db was emptied, deleted or restored from a backup. Register them again, then delete "
+                        "Registered services were lost or reverted, because state.db was damaged, emptied, deleted or restored from a backup. Register them again, then delete "
                                 + alarmFile.getFileName() + " in the data directory.")
                 : Optional.empty();
     }
@@ -57,7 +48,7 @@ public final class RollbackDetector implements ErasableStorage {
     public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
         storage.load(table, (key, value) -> {
             // Release 0.1.0 kept no count.
-            if (changeCount == 0) {
+            if (!changes.hasChanges()) {
                 countChange();
             }
             visitor.accept(key, value);
@@ -88,15 +79,6 @@ public final class RollbackDetector implements ErasableStorage {
     }
 
     private void countChange() {
-        long count = ++changeCount;
-        storage.put(COUNT_TABLE, COUNT_KEY, new ByteWriter().writeLong(count).toByteArray(), durable -> {
-            try {
-                if (durable) {
-                    Files.writeString(countFile, Long.toString(count));
-                }
-            } catch (IOException exception) {
-                LOG.warn("Cannot write {}: {}", countFile, exception.getMessage());
-            }
-        });
+        changes.recordChange(new byte[0], WriteCallback.NONE);
     }
 }

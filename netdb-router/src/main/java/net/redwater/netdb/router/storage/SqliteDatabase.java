@@ -112,7 +112,8 @@ public final class SqliteDatabase implements AutoCloseable {
 
     /** Commits the queued writes and closes the file. */
     @Override
-    public synchronized void close() {
+    public void close() {
+        // Not under this object's lock, which a commit listener needs in order to read.
         try (writeConnection;
                 readConnection) {
             writer.close();
@@ -120,6 +121,11 @@ public final class SqliteDatabase implements AutoCloseable {
             throw new UncheckedIOException(
                     new IOException("cannot close " + file + ": " + exception.getMessage(), exception));
         }
+    }
+
+    /** {@code listener} runs on the writer's thread after each successful commit, before its callbacks. It must not throw. */
+    void addCommitListener(Runnable listener) {
+        writer.addCommitListener(listener);
     }
 
     private synchronized void loadTable(long namespace, Storage.Table table, BiConsumer<byte[], byte[]> entryConsumer) {

@@ -1,0 +1,129 @@
+package net.redwater.netdb.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A router whose {@code state.db} is restored or deleted keeps its confirmed changes, or reports their loss. */
+@Timeout(120)
+class RestoredStateTest {
+    @TempDir
+    private static Path directory;
+
+    private static LoopbackNetwork network;
+    private static int routerCount;
+
+    private final String routerName = "router" + routerCount++;
+    private final Path stateFile = directory.resolve(routerName).resolve("state.db");
+    private final Path alarmFile = stateFile.resolveSibling("services.lost");
+
+    @BeforeAll
+    static void startNetwork() throws IOException {
+        network = new LoopbackNetwork(directory);
+    }
+
+    @AfterAll
+    static void stopNetwork() {
+        network.close();
+    }
+
+    @Test
+    void backupFromBeforeARepairedLossIsReported() throws IOException {
+        registerServices("a", "b", "c");
+        byte[] backup = Files.readAllBytes(stateFile);
+        Files.delete(stateFile);
+        registerServices("d");
+        Files.delete(alarmFile);
+
+        Files.write(stateFile, backup);
+
+        assertLossIsReported();
+    }
+
+    @Test
+    void lossAfterARestoredBackupIsReported() throws IOException {
+        registerServices("a");
+        byte[] backup = Files.readAllBytes(stateFile);
+        Files.delete(stateFile);
+        assertLossIsReported();
+        Files.write(stateFile, backup);
+        network.startRouter(routerName).close();
+        Files.delete(alarmFile);
+        network.startRouter(routerName).close();
+        assertThat(alarmFile).doesNotExist();
+
+        Files.delete(stateFile);
+
+        assertLossIsReported();
+    }
+
+    @Test
+    @KnownIssue(bug = "16", failure = "problems after the loss")
+    void restoreOfTheWholeDirectoryIsReported() throws IOException {
+        registerServices("a");
+        Path countFile = stateFile.resolveSibling("services.changes");
+        byte[] stateBackup = Files.readAllBytes(stateFile);
+        byte[] countBackup = Files.readAllBytes(countFile);
+        registerServices("b");
+
+        Files.write(stateFile, stateBackup);
+        Files.write(countFile, countBackup);
+
+        assertLossIsReported();
+    }
+
+    @Test
+    void confirmedOptionsOutlastARestoredDatabase() throws IOException {
+        setOption("old");
+        byte[] backup = Files.readAllBytes(stateFile);
+        setOption("new");
+
+        Files.write(stateFile, backup);
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (Router router = network.startRouter(routerName)) {
+                assertThat(router.getOptions().get().join()).isEqualTo(Map.of("tcp", "new"));
+            }
+        }
+    }
+
+    private void setOption(String value) throws IOException {
+        try (Router router = network.startRouter(routerName)) {
+            assertThat(router.getOptions().replace(Map.of("tcp", value)).join())
+                    .isInstanceOf(PublishResult.Saved.class);
+        }
+    }
+
+    private void registerServices(String... keyNames) throws IOException {
+        try (Router router = network.startRouter(routerName)) {
+            for (String keyName : keyNames) {
+                ServiceIdentity service = ServiceKeyFile.create(directory.resolve(routerName + keyName + ".key"));
+                assertThat(router.getServices()
+                                .register(service, new ServiceRecord(List.of(), Map.of()))
+                                .join())
+                        .isInstanceOf(PublishResult.Saved.class);
+            }
+        }
+    }
+
+    private void assertLossIsReported() throws IOException {
+        try (Router router = network.startRouter(routerName)) {
+            assertThat(router.getStatus().join().problems())
+                    .as("problems after the loss")
+                    .anyMatch(problem -> problem.contains("lost or reverted"));
+        }
+    }
+}
