@@ -315,6 +315,7 @@ public final class Router implements AutoCloseable {
         return node.getStatus()
                 .withProblems(resources.findProblems())
                 .withProblems(publishers.findProblem().stream().toList())
+                .withProblems(services.findProblem().stream().toList())
                 .withProblems(duplicateDetector.findProblem().stream().toList());
     }
 

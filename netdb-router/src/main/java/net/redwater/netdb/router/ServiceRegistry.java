@@ -156,6 +156,20 @@ public final class ServiceRegistry {
                 .forEach(row -> new Registration(row).publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {}));
     }
 
+    /** Describes the services that cannot be published. It names none, because the health is public. Runs on the loop. */
+    Optional<String> findProblem() {
+        long rejectedCount = registrations.values().stream()
+                .flatMap(registration -> registration.lastResult.stream())
+                // PublisherTable reports an outdated list of readers.
+                .filter(result -> result instanceof Failure.Rejected && !result.equals(READERS_WIDENED))
+                .count();
+        return rejectedCount == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "Registered services that cannot be published: " + rejectedCount
+                                + ". See the cause with netdb service list, then register a valid key and entry points, or unregister them.");
+    }
+
     /** An update that names an outdated key file or omits the clients is usually a mistake, which must not take effect. */
     private static Optional<Failure> findDowngrade(
             RegistrationStore.Row previous, RegistrationStore.Row next, ReaderPolicy policy) {

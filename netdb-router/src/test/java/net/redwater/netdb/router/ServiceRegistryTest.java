@@ -164,6 +164,24 @@ class ServiceRegistryTest {
     }
 
     @Test
+    void registrationThatCannotBePublishedIsAProblemUntilItIsRemoved() throws IOException {
+        assertSaved(registerService(delegated, 1));
+        withdrawOnOtherHost();
+        restartHost();
+
+        LoopbackNetwork.waitUntil(
+                "the host reports the service",
+                () -> host.getStatus().join().problems().stream()
+                        .anyMatch(problem -> problem.startsWith("Registered services that cannot be published: 1.")));
+
+        assertThat(host.getServices()
+                        .unregisterWithoutWithdrawal(master.address())
+                        .join())
+                .isTrue();
+        waitUntilHealthy();
+    }
+
+    @Test
     void rejectedFirstRegistrationIsNotKept() throws IOException {
         withdrawOnOtherHost();
 

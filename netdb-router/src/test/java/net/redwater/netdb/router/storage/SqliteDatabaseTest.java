@@ -242,6 +242,21 @@ class SqliteDatabaseTest {
     }
 
     @Test
+    void reportsStalledCommit() {
+        CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+        database.addCommitListener(stallEnd::join);
+        CompletableFuture<Boolean> write = putRecord(1, 10);
+        try {
+            LoopbackNetwork.waitUntil("the stall is reported", database::isFailingOrStalled);
+        } finally {
+            stallEnd.complete(null);
+        }
+
+        assertThat(write.join()).isTrue();
+        assertThat(database.isFailingOrStalled()).isFalse();
+    }
+
+    @Test
     void syncsEveryCommitToWriteAheadLog() throws SQLException {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
