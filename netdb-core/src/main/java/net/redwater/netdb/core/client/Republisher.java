@@ -4,8 +4,10 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -93,7 +95,7 @@ final class Republisher {
             if (current == publication && record != null) {
                 handleSave(record, body, startMillis);
             } else if (current == publication) {
-                scheduleRetry();
+                scheduleRetry(result);
             }
             current.listener().handleResult(result);
         });
@@ -106,7 +108,14 @@ final class Republisher {
         lapseAtMillis = startMillis + lifetimeMillis;
         double intervalFraction =
                 context.environment().random().nextDouble(MIN_INTERVAL_FRACTION, MAX_INTERVAL_FRACTION);
-        schedulePublish(startMillis + (long) (lifetimeMillis * intervalFraction));
+        long intervalMillis = (long) (lifetimeMillis * intervalFraction);
+        Delegation delegation = header.delegation();
+        // Records end with their delegation, so the intervals would shrink toward 0. The next publish reports its
+        // expiry instead.
+        boolean isLastRecord = delegation != null
+                && header.expiresAtMillis() == delegation.getExpiresAtMillis()
+                && lifetimeMillis - intervalMillis < CHECK_INTERVAL_MILLIS;
+        schedulePublish(startMillis + (isLastRecord ? lifetimeMillis + CHECK_INTERVAL_MILLIS : intervalMillis));
         if (startMillis < gapEndMillis) {
             scheduleRepair(gapEndMillis);
         }
@@ -117,7 +126,13 @@ final class Republisher {
         scheduleCheck(new SavedVersion(context, record, body), true);
     }
 
-    private void scheduleRetry() {
+    private void scheduleRetry(OperationResult failure) {
+        if (failure instanceof OperationResult.Rejected rejected
+                && rejected.reason() == RejectionReason.DELEGATION_EXPIRED) {
+            // Only a correction of the network's time could change that result.
+            schedulePublish(context.getMonotonicMillis() + MAX_RETRY_DELAY_MILLIS);
+            return;
+        }
         if (!context.membership().isReady()) {
             // No replica was asked, and the record should be saved soon after the outage ends.
             backoff.reset();
