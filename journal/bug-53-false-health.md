@@ -1,0 +1,21 @@
+# Bug 53: a router was healthy while its service was dead or its disk stalled (partly fixed)
+
+**Found by** the model testers who reproduced the known limits, on router processes.
+
+**How it showed.** Health stayed 200 after a registered delegation or entry point had expired, with a retired standby, and during a 40 s
+fsync. The end of a delegation caused a burst of publishes.
+
+**Cause.** Health counted only outdated lists of readers, and only writes that had ended. The republish interval shrank with the lifetime
+that the delegation had left.
+
+**Fix.** Every registration whose last result is `REJECTED`, and a commit that has run for 5 s, is a problem. A record is not renewed
+in the last 5 s of its delegation, and an expired delegation is retried only every 24 s. A first attempt, a minimum interval of about 1 s,
+only lowered the publishes of `DelegationExpiryTest` from 11 to 8.
+
+**Still open.** A restarted floodfill is healthy once it has caught up, but refuses stores until its poll 4.5 s after the first. No fix was
+tried.
+
+**Tests.** `ServiceRegistryTest.registrationThatCannotBePublishedIsAProblemUntilItIsRemoved`, `SqliteDatabaseTest.reportsStalledCommit` and
+`DelegationExpiryTest`. `RestartHealthTest` is expected to fail.
+
+**Cost.** One dead registration makes the whole router unhealthy until it is renewed or unregistered.
