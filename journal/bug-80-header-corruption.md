@@ -10,9 +10,8 @@ that refused all stores.
 **Fix.** `CorruptionCheck` also runs an insert of no rows that names every column and the primary key, and counts `SQLITE_ERROR` and
 `SQLITE_READONLY` if the files can be read and opened for writing.
 
-Two cases of the report are unchanged. An unknown `user_version` still stops the start, since a newer release may have written it; the
-message names both causes. A flipped bit in a version row of `state.db` gives that identity `UNAVAILABLE` for that key, which is no wrong
-answer.
+An unknown `user_version` still stops the start, since a newer release may have written it; the message names both causes. The report's
+flipped bit in a version row is [bug 102](bug-102-state-bit-flip.md).
 
 **Tests.** `CorruptionCheckTest.renamesFileWithFlippedBit`, `renamesFileWithDamagedSchema` and `keepsFileOfUnknownSchemaVersion`.
 

@@ -1,8 +1,10 @@
 package net.redwater.netdb.router;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -62,16 +64,21 @@ public final class RouterOptions {
         this.environment = environment;
         this.mirror = mirror;
         this.publisher = publisher;
+        List<byte[]> storedValues = new ArrayList<>();
         environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
             if (Arrays.equals(key, STORAGE_KEY)) {
-                loadOptions(value);
+                storedValues.add(value);
             }
         });
-        mirror.findLostValue().ifPresent(value -> {
-            LOG.warn("state.db has lost a change of the router's options, which is restored from options.changes");
-            loadOptions(value);
-            writeOptions(Storage.WriteCallback.NONE);
-        });
+        storedValues.forEach(this::loadOptions);
+        mirror.findFileValue()
+                .filter(value -> mirror.wasRolledBack() || storedValues.isEmpty())
+                .ifPresent(value -> {
+                    LOG.warn(
+                            "state.db has lost a change of the router's options, which is restored from options.changes");
+                    loadOptions(value);
+                    writeOptions(Storage.WriteCallback.NONE);
+                });
         publisher.accept(options, result -> {});
     }
 

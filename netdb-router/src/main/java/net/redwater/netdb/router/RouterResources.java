@@ -20,6 +20,7 @@ import net.redwater.netdb.router.storage.CorruptionCheck;
 import net.redwater.netdb.router.storage.ErasableStorage;
 import net.redwater.netdb.router.storage.MirroredRow;
 import net.redwater.netdb.router.storage.RollbackDetector;
+import net.redwater.netdb.router.storage.RowChecksums;
 import net.redwater.netdb.router.storage.SplitStorage;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 import net.redwater.netdb.router.storage.StorageMonitor;
@@ -38,6 +39,7 @@ final class RouterResources implements AutoCloseable {
     /** The most recently opened comes first, which is the order to close them in. */
     private final Deque<AutoCloseable> openResources = new ArrayDeque<>();
 
+    private final Path directoryPath;
     private final RouterLoop loop;
     private final RouterScheduler scheduler;
     private final UdpSocket socket;
@@ -57,6 +59,8 @@ final class RouterResources implements AutoCloseable {
             recordDatabase = addResource(
                     SqliteDatabase.open(directory.prepareDatabaseFile(RECORD_FILE), MAX_QUEUED_WRITE_BYTES));
             Path stateFile = directory.prepareDatabaseFile("state.db");
+            directoryPath = stateFile.resolveSibling(".");
+            RowChecksums.repairRows(stateFile, this::handleLostRow);
             stateDatabase = addResource(SqliteDatabase.open(stateFile, MAX_QUEUED_WRITE_BYTES));
             stateDatabase.purgeDeletedData();
             loop = addResource(new EventLoops(1)).getLoop(0);
@@ -64,8 +68,7 @@ final class RouterResources implements AutoCloseable {
             recordStorage = createMonitor(recordDatabase, recordDatabase.createStorage(CORE_NAMESPACE, scheduler));
             coreStateStorage = stateDatabase.createStorage(CORE_NAMESPACE, scheduler);
             stateStorage = createMonitor(stateDatabase, coreStateStorage);
-            registryStorage =
-                    new RollbackDetector(stateDatabase, REGISTRY_NAMESPACE, scheduler, stateFile.resolveSibling("."));
+            registryStorage = new RollbackDetector(stateDatabase, REGISTRY_NAMESPACE, scheduler, directoryPath);
             optionsMirror = new MirroredRow(
                     stateDatabase,
                     REGISTRY_NAMESPACE,
@@ -100,7 +103,8 @@ final class RouterResources implements AutoCloseable {
     }
 
     RegistrationStore createRegistrationStore() {
-        return new RegistrationStore(registryStorage, loop.getCrypto(), registryStorage::reportLoss);
+        return new RegistrationStore(
+                registryStorage, loop.getCrypto(), () -> RollbackDetector.reportLoss(directoryPath));
     }
 
     MirroredRow getOptionsMirror() {
@@ -144,6 +148,15 @@ final class RouterResources implements AutoCloseable {
             } catch (Exception exception) {
                 LOG.warn("Cannot release a resource of the router", exception);
             }
+        }
+    }
+
+    /** The network or a file beside the database restores every other row. */
+    private void handleLostRow(long namespace, String tableName) throws IOException {
+        Storage.Table serviceTable =
+                namespace == REGISTRY_NAMESPACE ? RegistrationStore.TABLE : Storage.Table.RESTRICTIONS;
+        if (tableName.equals(serviceTable.name())) {
+            RollbackDetector.reportLoss(directoryPath);
         }
     }
 

@@ -85,7 +85,7 @@ public final class CorruptionCheck {
             }
             // Changes no row, but needs every column, the primary key and the permission to write.
             statement.execute("""
-                    INSERT INTO entries SELECT namespace, table_name, key, value FROM entries WHERE 0
+                    INSERT INTO entries SELECT namespace, table_name, key, value, checksum FROM entries WHERE 0
                     ON CONFLICT (namespace, table_name, key) DO NOTHING""");
             return Optional.empty();
         } catch (SQLException exception) {

@@ -35,7 +35,8 @@ public final class MirroredRow {
     private final Storage storage;
     private final byte[] key;
     private final Path file;
-    private final Optional<byte[]> lostValue;
+    private final Optional<byte[]> fileValue;
+    private final boolean rolledBack;
     private volatile long changeCount;
 
     // After the construction, used only by the database's writer.
@@ -53,7 +54,8 @@ public final class MirroredRow {
                 FILE_FORMAT.matcher(Files.notExists(file) ? "" : Files.readString(file, StandardCharsets.ISO_8859_1));
         boolean valid = matcher.matches();
         fileChangeCount = valid ? Long.parseLong(matcher.group(1)) : 0;
-        lostValue = valid && fileChangeCount > rowChangeCount
+        rolledBack = fileChangeCount > rowChangeCount;
+        fileValue = valid
                 ? Optional.of(HexFormat.of().parseHex(Objects.requireNonNullElse(matcher.group(2), "")))
                 : Optional.empty();
         // Counting continues above the file, or else an earlier backup could pass for a later one.
@@ -62,9 +64,14 @@ public final class MirroredRow {
         database.addCommitListener(this::updateFile);
     }
 
-    /** Returns the latest value, if the database had lost it at the start. */
-    public Optional<byte[]> findLostValue() {
-        return lostValue;
+    /** Returns whether the file was ahead of the database at the start. */
+    public boolean wasRolledBack() {
+        return rolledBack;
+    }
+
+    /** Returns the value that the file had at the start. */
+    public Optional<byte[]> findFileValue() {
+        return fileValue;
     }
 
     /** Writes the row. It is durable only together with all earlier writes to the database. Calls must not overlap. */

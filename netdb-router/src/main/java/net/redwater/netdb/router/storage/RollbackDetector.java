@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 /** Detects that the registered services were lost with an emptied, deleted or restored database. Used only on the loop. */
 public final class RollbackDetector implements ErasableStorage {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
+    private static final String ALARM_FILE = "services.lost";
 
     private final ErasableStorage storage;
     private final MirroredRow changes;
@@ -22,17 +23,17 @@ public final class RollbackDetector implements ErasableStorage {
     public RollbackDetector(SqliteDatabase database, long namespace, Executor loop, Path directory) throws IOException {
         storage = database.createStorage(namespace, loop);
         changes = new MirroredRow(database, namespace, loop, "change-count", directory.resolve("services.changes"));
-        alarmFile = directory.resolve("services.lost");
-        if (changes.findLostValue().isPresent()) {
-            reportLoss();
+        alarmFile = directory.resolve(ALARM_FILE);
+        if (changes.wasRolledBack()) {
+            reportLoss(directory);
             countChange();
         }
         findProblem().ifPresent(LOG::error);
     }
 
     /** Makes the router unhealthy. It waits for the disk, so it suits only the start. */
-    public void reportLoss() throws IOException {
-        PrivateFiles.replaceFile(alarmFile, "");
+    public static void reportLoss(Path directory) throws IOException {
+        PrivateFiles.replaceFile(directory.resolve(ALARM_FILE), "");
     }
 
     /** The problem outlasts restarts, until the operator deletes its file. Callable on any thread. */

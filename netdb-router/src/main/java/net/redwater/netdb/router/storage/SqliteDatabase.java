@@ -24,10 +24,10 @@ public final class SqliteDatabase implements AutoCloseable {
     private static final String SELECT =
             "SELECT key, value FROM entries WHERE namespace = ? AND table_name = ? ORDER BY key";
     private static final String UPSERT =
-            "INSERT INTO entries VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = excluded.value";
+            "INSERT INTO entries VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = excluded.value, checksum = excluded.checksum";
     private static final String DELETE = "DELETE FROM entries WHERE namespace = ? AND table_name = ? AND key = ?";
     private static final String COPY =
-            "INSERT INTO entries SELECT ?, table_name, key, value FROM entries WHERE namespace = ?";
+            "INSERT INTO entries SELECT ?, table_name, key, value, NULL FROM entries WHERE namespace = ?";
 
     /** Changes nothing, and succeeds once all earlier writes have. */
     private static final String BARRIER = "DELETE FROM entries WHERE namespace = ? AND 0";
@@ -164,11 +164,12 @@ public final class SqliteDatabase implements AutoCloseable {
         public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
             // A record that was not written is refused, and its publisher or another replica sends it again.
             RetryPolicy policy = table == Table.RECORDS ? RetryPolicy.NEVER : getRetryPolicy(table);
+            int checksum = RowChecksums.computeChecksum(namespace, table.name(), key, value);
             submitWrite(
                     table,
                     new Write(
                             UPSERT,
-                            List.of(namespace, table.name(), key, value),
+                            List.of(namespace, table.name(), key, value, checksum),
                             policy,
                             false,
                             createHandler(callback)));

@@ -7,9 +7,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.sqlite.SQLiteConfig;
 
-/** Opens connections, and creates or verifies the file's schema. */
+/** Opens connections, and creates, migrates or verifies the file's schema. */
 final class SqliteSchema {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final String CREATE_TABLE = """
             CREATE TABLE IF NOT EXISTS entries (
@@ -17,6 +17,7 @@ final class SqliteSchema {
               table_name TEXT NOT NULL,
               key BLOB NOT NULL,
               value BLOB NOT NULL,
+              checksum INTEGER,
               PRIMARY KEY (namespace, table_name, key))""";
 
     private SqliteSchema() {}
@@ -34,9 +35,11 @@ final class SqliteSchema {
         Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
         try (Statement statement = connection.createStatement()) {
             int version = readVersion(statement);
-            if (version == 0) {
-                statement.execute(CREATE_TABLE);
+            if (version == 0 || version == 1) {
+                statement.execute("BEGIN IMMEDIATE");
+                statement.execute(version == 0 ? CREATE_TABLE : "ALTER TABLE entries ADD COLUMN checksum INTEGER");
                 statement.execute("PRAGMA user_version = " + VERSION);
+                statement.execute("COMMIT");
             } else if (version != VERSION) {
                 throw new SQLException("schema version is " + version + ", but this release supports version " + VERSION
                         + "; a newer release wrote the file, or its header is damaged");

@@ -1,0 +1,104 @@
+package net.redwater.netdb.router.storage;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import net.redwater.netdb.core.wire.ByteWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.sqlite.Function;
+
+/**
+ * Verifies the rows of a database whose contents cannot be fetched again, since SQLite has no checksums. The table and its index each
+ * hold a row's namespace, table name and key, so damage to one of those copies is repaired from the other.
+ */
+public final class RowChecksums {
+    private static final Logger LOG = LoggerFactory.getLogger(RowChecksums.class);
+    private static final String TABLE_COPY = "entries NOT INDEXED";
+    private static final String INDEX_COPY = "entries INDEXED BY sqlite_autoindex_entries_1";
+    private static final String CHECKSUM = "row_checksum(namespace, table_name, key, value)";
+
+    /** A row of schema version 1 has no checksum. */
+    private static final String IS_INTACT = "(checksum IS NULL OR checksum = " + CHECKSUM + ")";
+
+    /** Learns of each table that loses a row, before the row is deleted. */
+    public interface LossListener {
+        void handleLoss(long namespace, String tableName) throws IOException;
+    }
+
+    private RowChecksums() {}
+
+    /** Repairs or deletes the damaged rows of {@code file}, which must not be open, and adds missing checksums. */
+    public static void repairRows(Path file, LossListener listener) throws IOException {
+        try (Connection connection = SqliteSchema.openConnection(file);
+                Statement statement = connection.createStatement()) {
+            Function.create(connection, "row_checksum", new ChecksumFunction());
+            if (hasRow(statement, TABLE_COPY, "NOT " + IS_INTACT)
+                    || hasRow(statement, INDEX_COPY, "NOT " + IS_INTACT)) {
+                LOG.warn("{} has damaged rows, and is rebuilt", file);
+                rebuildTable(statement, listener);
+            }
+            if (hasRow(statement, TABLE_COPY, "checksum IS NULL")) {
+                statement.execute("UPDATE entries SET checksum = " + CHECKSUM + " WHERE checksum IS NULL");
+            }
+        } catch (SQLException exception) {
+            throw new IOException("cannot open " + file + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    static int computeChecksum(long namespace, String tableName, byte[] key, byte[] value) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(
+                new ByteWriter().writeLong(namespace).writeLong(key.length).toByteArray());
+        checksum.update(tableName.getBytes(StandardCharsets.UTF_8));
+        checksum.update(key);
+        checksum.update(value);
+        return (int) checksum.getValue();
+    }
+
+    private static boolean hasRow(Statement statement, String source, String condition) throws SQLException {
+        try (ResultSet rows = statement.executeQuery("SELECT 1 FROM " + source + " WHERE " + condition)) {
+            return rows.next();
+        }
+    }
+
+    /** A single deletion would fail where the index disagrees with the table, so all rows are replaced. */
+    private static void rebuildTable(Statement statement, LossListener listener) throws SQLException, IOException {
+        statement.execute("BEGIN IMMEDIATE");
+        statement.execute(
+                "CREATE TEMP TABLE intact (namespace, table_name, key, value, checksum, UNIQUE (namespace, table_name, key))");
+        for (String source : List.of(TABLE_COPY, INDEX_COPY)) {
+            statement.execute("INSERT OR IGNORE INTO intact SELECT * FROM " + source + " WHERE " + IS_INTACT);
+        }
+        try (ResultSet rows = statement.executeQuery(
+                "SELECT namespace, table_name, count(*) FROM " + TABLE_COPY + " WHERE NOT " + IS_INTACT
+                        + " AND checksum NOT IN (SELECT checksum FROM intact WHERE checksum IS NOT NULL) GROUP BY 1, 2")) {
+            while (rows.next()) {
+                LOG.error("Damaged rows of the table {} that are deleted: {}", rows.getString(2), rows.getLong(3));
+                listener.handleLoss(rows.getLong(1), String.valueOf(rows.getString(2)));
+            }
+        }
+        statement.execute("DELETE FROM entries");
+        statement.execute("INSERT INTO entries SELECT * FROM intact");
+        statement.execute("COMMIT");
+    }
+
+    private static final class ChecksumFunction extends Function {
+        @Override
+        protected void xFunc() throws SQLException {
+            result(computeChecksum(value_long(0), String.valueOf(value_text(1)), readBlob(2), readBlob(3)));
+        }
+
+        /** The driver gives null for an empty one. */
+        private byte[] readBlob(int index) throws SQLException {
+            return Objects.requireNonNullElse(value_blob(index), new byte[0]);
+        }
+    }
+}
