@@ -75,6 +75,11 @@ final class PublisherTable {
         return Optional.empty();
     }
 
+    /** Runs {@code retry} when the conflict {@code busy} may have ended. */
+    Cancellable scheduleRetry(Failure.Busy busy, Runnable retry) {
+        return scheduler.schedule(busy.retryAfter().toMillis(), retry);
+    }
+
     /** Makes the caller the owner of a service without a {@link #findConflict conflict}. */
     Publisher acquirePublisher(ServiceIdentity service) {
         RecordKey key = service.address().key();

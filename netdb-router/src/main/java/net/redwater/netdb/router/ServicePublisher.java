@@ -33,6 +33,7 @@ final class ServicePublisher {
     private final PublicationObserver observer;
     private @Nullable Publisher publisher;
     private boolean closed;
+    private Cancellable ownershipRetry = Cancellable.NONE;
 
     /** The record that was last accepted for republishing. */
     private @Nullable ServiceRecord hostedRecord;
@@ -112,7 +113,13 @@ final class ServicePublisher {
     /** Publishes and republishes {@code record}; {@code callback} receives the first result. */
     void keepAlive(ServiceRecord record, HostRole role, ReaderPolicy policy, Consumer<PublishResult> callback) {
         Optional<Failure> failure = findWidening(hostedRecord, record, policy).or(() -> acquireOwnership(record));
+        if (failure.orElse(null) instanceof Failure.Busy busy) {
+            hostedRecord = record;
+            ownershipRetry.cancel();
+            ownershipRetry = publishers.scheduleRetry(busy, () -> keepAlive(record, role, policy, result -> {}));
+        }
         runAsOwner(failure, callback, owned -> {
+            ownershipRetry.cancel();
             hostedRecord = record;
             owned.hostService(record, role, policy, new ResultListener(callback));
         });
@@ -126,11 +133,13 @@ final class ServicePublisher {
     }
 
     void withdraw(Consumer<PublishResult> callback) {
+        ownershipRetry.cancel();
         runAsOwner(acquireOwnership(), callback, owned -> owned.withdraw(new ResultListener(callback)::handleResult));
     }
 
     void close() {
         closed = true;
+        ownershipRetry.cancel();
         if (publisher != null) {
             publisher = null;
             publishers.closePublisher(service);

@@ -118,6 +118,42 @@ class PublisherTableTest {
         assertThat(lookupService()).isInstanceOf(OperationResult.NotFound.class);
     }
 
+    @Test
+    void rejectedCallOfARetiredKeyLeavesTheCurrentKeysCallRunning() {
+        Instant now = Instant.ofEpochMilli(network.getTimeMillis());
+        ServiceIdentity retiredKey = master.delegate(network.getCrypto(), now.minusSeconds(5), now.plusSeconds(86_400));
+        ServiceIdentity currentKey = master.delegate(network.getCrypto(), now, now.plusSeconds(86_400));
+        assertThat(network.getRouter(21).publish(currentKey, network.createRecord()))
+                .isInstanceOf(OperationResult.Saved.class);
+
+        createPublisher(currentKey).publishOnce(record, ReaderPolicy.KEEP_RESTRICTION, results::add);
+        createPublisher(retiredKey).publishOnce(network.createRecord(), ReaderPolicy.KEEP_RESTRICTION, result -> {});
+        network.advanceTime(10_000);
+
+        assertThat(results).singleElement().isInstanceOf(PublishResult.Saved.class);
+        assertThat(((OperationResult.Found) lookupService()).body()).isEqualTo(record);
+    }
+
+    @ParameterizedTest(name = "closed meanwhile: {0}")
+    @ValueSource(booleans = {false, true})
+    void publicationThatMeetsTheLimitOfRecentServicesStartsLater(boolean closed) {
+        for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
+            ServiceIdentity service = network.createService();
+            table.acquirePublisher(service);
+            table.releasePublisher(service);
+        }
+        ServicePublisher publisher = createPublisher(master);
+
+        publisher.keepAlive(record, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, results::add);
+        if (closed) {
+            publisher.close();
+        }
+        network.advanceTime(45_000);
+
+        assertThat(results).singleElement().isInstanceOf(Failure.Busy.class);
+        assertThat(lookupService()).isInstanceOf(closed ? OperationResult.NotFound.class : OperationResult.Found.class);
+    }
+
     private PublisherTable createTable() {
         return new PublisherTable(host.getNode()::createPublisher, hostScheduler);
     }

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -22,25 +23,40 @@ final class CheckedPublishQueue {
     private final RecordProbe probe;
     private final Queue<Call> calls = new ArrayDeque<>();
 
+    /** Whether a later task of the loop is about to start the next call. */
+    private boolean startScheduled;
+
+    private boolean startingBacklog;
+
+    /** When one publish may start. */
+    interface StartConditions {
+        /** Returns whether it may start although its lookup is slow. */
+        boolean mayStopWaitingForLookup();
+
+        boolean mayIgnoreLookupFailure();
+
+        /** Returns whether it depends on the result of an earlier call, whose deadline precedes its own. */
+        boolean isAwaitingEarlierCall();
+    }
+
     CheckedPublishQueue(ClientContext context, RecordProbe probe) {
         this.context = context;
         this.probe = probe;
     }
 
     /**
-     * Runs {@code starter} after a lookup, with its version. It gets null if the lookup is slow and {@code mayStopWaiting} holds, or if
-     * the lookup fails and {@code mayIgnoreFailure} holds. Otherwise {@code callback} gets the lookup's failure.
+     * Runs {@code starter} after a lookup, with its version, or with null if {@code conditions} let it do without one. Otherwise
+     * {@code callback} gets the lookup's failure. The returned handle must be cancelled when the call ends.
      */
     Cancellable submitChecked(
-            BooleanSupplier mayStopWaiting,
-            BooleanSupplier mayIgnoreFailure,
+            StartConditions conditions,
             Consumer<RecordProbe.@Nullable Version> starter,
             Consumer<OperationResult> callback) {
-        Call call = new Call(callback);
+        Call call = new Call(callback, conditions::isAwaitingEarlierCall);
         call.check = probe.findNewestVersion(
                 version -> call.setStarter(() -> starter.accept(version)),
                 failure -> call.setStarter(() -> {
-                    if (mayIgnoreFailure.getAsBoolean()) {
+                    if (conditions.mayIgnoreLookupFailure()) {
                         starter.accept(null);
                     } else {
                         // The last known record of a lookup has no meaning in the result of a publish.
@@ -53,7 +69,7 @@ final class CheckedPublishQueue {
         long lifetimeMillis = context.network().parameters().serviceLifetimeMillis();
         call.checkTimer = context.schedule(
                 Math.min(MAX_OPTIONAL_CHECK_MILLIS, lifetimeMillis / LIFETIME_PER_OPTIONAL_CHECK), () -> {
-                    if (mayStopWaiting.getAsBoolean()) {
+                    if (conditions.mayStopWaitingForLookup()) {
                         call.setStarter(() -> starter.accept(null));
                     }
                 });
@@ -62,38 +78,63 @@ final class CheckedPublishQueue {
 
     /** Runs {@code starter} without a lookup, once the earlier calls have started. */
     Cancellable submitUnchecked(Runnable starter) {
-        Call call = new Call(null);
+        Call call = new Call(null, () -> false);
         call.setStarter(starter);
         return call;
     }
 
     /** Fails the calls that wait for a lookup, which could otherwise supersede a later publisher's record, and starts the rest. */
     void close() {
-        for (Call call : calls) {
-            Consumer<OperationResult> callback = call.closeCallback;
-            if (callback != null) {
-                call.cancelCheck();
-                call.starter = () -> callback.accept(new OperationResult.Unavailable("the publication was closed"));
+        List<Call> remainingCalls = List.copyOf(calls);
+        calls.clear();
+        for (Call call : remainingCalls) {
+            if (call.closeCallback == null) {
+                Objects.requireNonNull(call.starter).run();
+            } else {
+                call.closeCallback.accept(new OperationResult.Unavailable("the publication was closed"));
             }
         }
-        startReadyCalls();
     }
 
+    /** Returns whether the call that is starting has waited for earlier ones to be sealed and signed. */
+    boolean isStartingBacklog() {
+        return startingBacklog;
+    }
+
+    /** Starts one call per task, because sealing a record for 127 clients occupies the loop for about 10 ms. */
     private void startReadyCalls() {
-        while (!calls.isEmpty() && calls.element().starter != null) {
-            Objects.requireNonNull(calls.remove().starter).run();
+        if (startScheduled || !isNextCallReady()) {
+            return;
         }
+        Runnable starter = Objects.requireNonNull(calls.remove().starter);
+        if (!calls.isEmpty()) {
+            startScheduled = true;
+            context.schedule(0, () -> {
+                startScheduled = false;
+                startingBacklog = true;
+                startReadyCalls();
+                startingBacklog = false;
+            });
+        }
+        starter.run();
+    }
+
+    private boolean isNextCallReady() {
+        Call call = calls.peek();
+        return call != null && call.starter != null && !call.awaitingEarlierCall.getAsBoolean();
     }
 
     private final class Call implements Cancellable {
         /** Null if the call needs no lookup. */
         private final @Nullable Consumer<OperationResult> closeCallback;
 
+        private final BooleanSupplier awaitingEarlierCall;
         private Cancellable check = Cancellable.NONE;
         private Cancellable checkTimer = Cancellable.NONE;
         private @Nullable Runnable starter;
 
-        Call(@Nullable Consumer<OperationResult> closeCallback) {
+        Call(@Nullable Consumer<OperationResult> closeCallback, BooleanSupplier awaitingEarlierCall) {
+            this.awaitingEarlierCall = awaitingEarlierCall;
             this.closeCallback = closeCallback;
             calls.add(this);
         }
@@ -109,10 +150,9 @@ final class CheckedPublishQueue {
 
         @Override
         public void cancel() {
-            if (calls.remove(this)) {
-                cancelCheck();
-                startReadyCalls();
-            }
+            calls.remove(this);
+            cancelCheck();
+            startReadyCalls();
         }
 
         void cancelCheck() {

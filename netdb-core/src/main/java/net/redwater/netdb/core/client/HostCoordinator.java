@@ -1,6 +1,9 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
@@ -17,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostCoordinator implements PublicationListener {
     /**
-     * A standby takes over with this fraction of the record's lifetime left, 40 to 46 s by default: after the last time at which
-     * the active host republishes, with 1/11 left, and early enough for a lookup, a publish and a retry.
+     * A standby takes over with this fraction of the network's service lifetime left, 40 to 46 s by default: after the last time at which
+     * the active host republishes, with 1/11 left, and early enough for a lookup, a publish and a retry. A short-lived record
+     * is left to its host for at least half of its life.
      */
     private static final double MIN_TAKEOVER_FRACTION = 0.06;
 
@@ -46,12 +50,14 @@ final class HostCoordinator implements PublicationListener {
             Publish.Host host,
             Republisher republisher,
             PublishAction publishAction,
-            Cancellable pendingPublishes) {}
+            Cancellable pendingPublishes,
+            Supplier<HostCoordinator> latestCoordinator) {}
 
     private final ClientContext context;
     private final ReaderGuard readers;
     private final PublishAction publishAction;
     private final Cancellable pendingPublishes;
+    private final Supplier<HostCoordinator> latestCoordinator;
     private final SigningHistory history;
     private final RecordSigner signer;
     private final Republisher republisher;
@@ -86,6 +92,11 @@ final class HostCoordinator implements PublicationListener {
     /** Whether this host has saved a record since it last yielded to another. */
     private boolean active;
 
+    private long sequenceNumber;
+
+    /** The replaced coordinators of a standby whose first check continues, oldest first. */
+    private Queue<HostCoordinator> predecessors = new ArrayDeque<>();
+
     HostCoordinator(
             ClientContext context,
             Parts parts,
@@ -98,6 +109,7 @@ final class HostCoordinator implements PublicationListener {
         readers = parts.host().readers();
         history = parts.host().history();
         pendingPublishes = parts.pendingPublishes();
+        latestCoordinator = parts.latestCoordinator();
         republisher = parts.republisher();
         probe = parts.host().probe();
         publishAction = parts.publishAction();
@@ -110,11 +122,13 @@ final class HostCoordinator implements PublicationListener {
         backoff = new Backoff(context.environment().random(), 1000, 24_000);
     }
 
-    /** Continues the schedule of {@code previous}, so that frequent updates of the record postpone no check and no takeover. */
+    /** Replaces {@code previous} and continues its schedule, so that frequent updates of the record postpone no check and no takeover. */
     void start(@Nullable HostCoordinator previous) {
         if (previous != null) {
+            replaceCoordinator(previous);
             takeoverMillis = previous.takeoverMillis;
             active = previous.active;
+            sequenceNumber = previous.sequenceNumber + 1;
         }
         if (role == HostRole.PRIMARY || republisher.isRunning()) {
             startPublishing();
@@ -133,10 +147,37 @@ final class HostCoordinator implements PublicationListener {
 
     /** Ends the checks. The republisher is left to the caller, which may hand it to another coordinator. */
     void stop() {
+        while (!predecessors.isEmpty()) {
+            predecessors.remove().stop();
+        }
+        endChecks();
+    }
+
+    private void endChecks() {
         stopped = true;
         checkTimer.cancel();
         check.cancel();
         reportMissingResult();
+    }
+
+    /** If each update of a standby cancelled the check of the one before, a stream of updates would prevent the takeover. */
+    private void replaceCoordinator(HostCoordinator previous) {
+        if (role == HostRole.PRIMARY) {
+            previous.stop();
+            return;
+        }
+        predecessors = previous.predecessors;
+        previous.predecessors = new ArrayDeque<>(0);
+        while (!predecessors.isEmpty() && predecessors.element().hasReported) {
+            predecessors.remove().stop();
+        }
+        if (previous.firstResultTimer == null) {
+            previous.endChecks();
+        } else {
+            previous.stopped = true;
+            previous.checkTimer.cancel();
+            predecessors.add(previous);
+        }
     }
 
     boolean isBlockedByRestriction() {
@@ -151,6 +192,11 @@ final class HostCoordinator implements PublicationListener {
         }
         recordReport();
         if (result.getServedRecord() != null) {
+            // As for overlapping publishes, the save of a later record ends the earlier calls.
+            Queue<HostCoordinator> replaced = latestCoordinator.get().predecessors;
+            while (!replaced.isEmpty() && replaced.element().sequenceNumber < sequenceNumber) {
+                replaced.remove().endWithResult(result);
+            }
             active = true;
             policy = ReaderPolicy.KEEP_RESTRICTION;
             blockedByRestriction = false;
@@ -187,6 +233,14 @@ final class HostCoordinator implements PublicationListener {
         listener.handleLapseWarning(expiresAtMillis);
     }
 
+    private void endWithResult(OperationResult result) {
+        if (!hasReported) {
+            recordReport();
+            listener.handleResult(result);
+        }
+        endChecks();
+    }
+
     private void checkRecord() {
         checkAtMillis = Long.MAX_VALUE;
         check = probe.findNewestVersion(this::handleVersion, this::handleFailedCheck);
@@ -202,10 +256,12 @@ final class HostCoordinator implements PublicationListener {
         boolean superseded = isOtherHostsVersion(version);
         takeoverMillis = superseded ? computeTakeoverMillis(version) : Long.MAX_VALUE;
         boolean waiting = superseded && getWallTimeMillis() < takeoverMillis;
+        if (waiting && !stopped) {
+            pendingPublishes.cancel();
+        }
         if (waiting) {
             // By the takeover, the permission could readmit a client that was removed after it was given.
             policy = ReaderPolicy.KEEP_RESTRICTION;
-            pendingPublishes.cancel();
         }
         blockedByRestriction =
                 policy == ReaderPolicy.KEEP_RESTRICTION && readers.isWidenedBy(record.authorizedClients());
@@ -225,8 +281,8 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private long computeTakeoverMillis(RecordProbe.Version version) {
-        return version.lapseAtMillis()
-                - Math.max(MIN_TAKEOVER_MILLIS, (long) (version.lifetimeMillis() * takeoverFraction));
+        long marginMillis = Math.min((long) (lifetimeMillis * takeoverFraction), version.lifetimeMillis() / 2);
+        return version.lapseAtMillis() - Math.max(MIN_TAKEOVER_MILLIS, marginMillis);
     }
 
     /** From the takeover time on, the retries of a publish report the failure, and sign as soon as a lookup permits it. */
@@ -245,6 +301,7 @@ final class HostCoordinator implements PublicationListener {
 
     /** Returns whether a publish may supersede {@code version}. If a standby's may not, that counts as one of its checks. */
     boolean admitPublish(RecordProbe.Version version) {
+        republisher.handleLiveRecord(version.lapseAtMillis(), version.lifetimeMillis());
         if (role == HostRole.PRIMARY) {
             handlePublishCheck(version);
             return true;
@@ -273,9 +330,11 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private void deferToOtherHost(RecordProbe.Version version) {
-        boolean wasPublishing = active && republisher.isRunning();
+        boolean wasPublishing = !stopped && active && republisher.isRunning();
         active = false;
-        republisher.stop();
+        if (!stopped) {
+            republisher.stop();
+        }
         RejectionReason reason = signer.findRejection(record, getWallTimeMillis());
         if (reason != null) {
             // The operator must learn before the takeover that it would fail.
@@ -293,10 +352,16 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private void startPublishing() {
-        takeoverMillis = Long.MAX_VALUE;
-        reportedVersion = 0;
+        HostCoordinator latest = latestCoordinator.get();
+        if (latest.stopped) {
+            return;
+        }
+        latest.takeoverMillis = Long.MAX_VALUE;
+        latest.reportedVersion = 0;
         republisher.start(
-                () -> record, (body, callback) -> publishAction.publishRecord(record, policy, callback), this);
+                () -> latest.record,
+                (body, callback) -> publishAction.publishRecord(latest.record, latest.policy, callback),
+                latest);
     }
 
     private void reportMissingResult() {

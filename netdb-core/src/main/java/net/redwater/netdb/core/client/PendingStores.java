@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ final class PendingStores {
         List<StoreOperation> stores =
                 storesByRoutingKey.computeIfAbsent(store.getRoutingKey(), unused -> new ArrayList<>(1));
         stores.add(store);
+        // The store of a later epoch may start after those of later versions.
+        stores.sort(Comparator.comparingLong(StoreOperation::getVersion));
     }
 
     void removeStore(StoreOperation store) {

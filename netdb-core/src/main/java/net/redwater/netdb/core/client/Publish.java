@@ -2,6 +2,7 @@ package net.redwater.netdb.core.client;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientPublicKey;
@@ -16,7 +17,10 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a {@link Publisher}, from its lookup to its result. It decides before each signature whether the call may still sign. */
-final class Publish implements PublishOperation.Draft {
+final class Publish implements PublishOperation.Draft, CheckedPublishQueue.StartConditions {
+    /** A call in a backlog is not signed with less time left, so that the versions before it can be saved. */
+    private static final long MIN_STORE_MILLIS = 1000;
+
     static final OperationResult CANCELLED =
             new OperationResult.Unavailable("the publication was closed, or has yielded to another host");
 
@@ -29,8 +33,14 @@ final class Publish implements PublishOperation.Draft {
     private static final OperationResult DELEGATED_AGAIN = new OperationResult.Unavailable(
             "a delegation that was issued after this withdrawal began has published; withdraw again to retire it too");
 
-    /** What a service's publisher needs in order to share the service with other hosts. */
-    record Host(ReaderGuard readers, RecordProbe probe, CheckedPublishQueue queue, SigningHistory history) {}
+    /** What a service's publisher needs in order to share the service with other hosts. {@code widenings} are the started ones without a result. */
+    record Host(
+            ReaderGuard readers,
+            RecordProbe probe,
+            CheckedPublishQueue queue,
+            SigningHistory history,
+            EarlierCalls earlierCalls,
+            Set<Publish> widenings) {}
 
     /** The parts of a {@link Publisher} that its calls share. {@code host} is null for a router's own record. */
     record Parts(
@@ -113,8 +123,7 @@ final class Publish implements PublishOperation.Draft {
         CheckedPublishQueue queue = getHost().queue();
         queueEntry = body == null
                 ? queue.submitUnchecked(this::start)
-                : queue.submitChecked(
-                        this::mayStopWaitingForLookup, this::mayIgnoreLookupFailure, this::handleLookup, this::finish);
+                : queue.submitChecked(this, this::handleLookup, this::finish);
     }
 
     void start() {
@@ -141,6 +150,15 @@ final class Publish implements PublishOperation.Draft {
         }
     }
 
+    boolean isFinished() {
+        return finished;
+    }
+
+    /** Returns 0 if the call has signed nothing. */
+    long getSignedVersion() {
+        return signedVersion;
+    }
+
     boolean isHosted() {
         return !roleCheck.equals(RoleCheck.NONE);
     }
@@ -161,6 +179,17 @@ final class Publish implements PublishOperation.Draft {
                 : failure;
     }
 
+    /** A withdrawal, a list of clients and a host's role must not be overridden by a concurrent call that did not know of them. */
+    @Override
+    public boolean mayYieldToLaterRecord() {
+        return checked && !isHosted() && body != null && clients == null;
+    }
+
+    @Override
+    public boolean mayBeRefused() {
+        return lookupFailed;
+    }
+
     @Override
     public SignedRecord signRecord() {
         return recordSignature(
@@ -176,14 +205,26 @@ final class Publish implements PublishOperation.Draft {
         return redatedRecord == null ? null : recordSignature(redatedRecord);
     }
 
-    private boolean mayStopWaitingForLookup() {
+    @Override
+    public boolean mayStopWaitingForLookup() {
         return !roleCheck.isReadRequired() && canSignWithoutLookup();
     }
 
     /** A lookup that fails long before its timeout has read the replicas. Only the disk or a disputed time withheld its result. */
-    private boolean mayIgnoreLookupFailure() {
+    @Override
+    public boolean mayIgnoreLookupFailure() {
         return (!roleCheck.isReadRequired() || getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2)
                 && canSignWithoutLookup();
+    }
+
+    /** The readers of an earlier widening count only once it is saved. */
+    @Override
+    public boolean isAwaitingEarlierCall() {
+        return !getHost().widenings().isEmpty() && isWideningForbidden();
+    }
+
+    private boolean isWideningForbidden() {
+        return policy == ReaderPolicy.KEEP_RESTRICTION && getHost().readers().isWidenedBy(clients);
     }
 
     private boolean canSignWithoutLookup() {
@@ -195,6 +236,13 @@ final class Publish implements PublishOperation.Draft {
     }
 
     private void handleLookup(RecordProbe.@Nullable Version version) {
+        if (getHost().queue().isStartingBacklog() && getRemainingMillis() < MIN_STORE_MILLIS) {
+            finish(OperationResult.Busy.DEFAULT);
+            return;
+        }
+        if (policy == ReaderPolicy.WIDEN) {
+            getHost().widenings().add(this);
+        }
         lookupFailed = version == null;
         if (!lookupFailed) {
             signer.handleSuccessfulLookup();
@@ -210,6 +258,9 @@ final class Publish implements PublishOperation.Draft {
 
     private void startOperation(Consumer<OperationResult> guardedCallback) {
         long nowMillis = context.environment().clock().getWallTimeMillis();
+        if (host != null) {
+            host.earlierCalls().raiseVersion(signer);
+        }
         OperationResult failure = findFailure(nowMillis);
         if (failure != null) {
             context.schedule(0, () -> guardedCallback.accept(failure));
@@ -285,7 +336,7 @@ final class Publish implements PublishOperation.Draft {
         if (checked && getHost().probe().isKeyRetired()) {
             return new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
         }
-        if (policy == ReaderPolicy.KEEP_RESTRICTION && getHost().readers().isWidenedBy(clients)) {
+        if (isWideningForbidden()) {
             return new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
         }
         return body == null && signer.hasObservedDelegationAfter(arrivalMillis) ? DELEGATED_AGAIN : null;
@@ -299,6 +350,7 @@ final class Publish implements PublishOperation.Draft {
         signedVersion = record.getHeader().version();
         observer.signatureListener().accept(record);
         if (host != null) {
+            host.earlierCalls().stopSigning();
             host.history().recordSignature(record.getStamp(), clients);
             if (body != null) {
                 host.readers().handleSignedRecord(record);
@@ -320,6 +372,9 @@ final class Publish implements PublishOperation.Draft {
     private void finish(OperationResult result) {
         if (!finished) {
             finished = true;
+            if (host != null) {
+                host.widenings().remove(this);
+            }
             queueEntry.cancel();
             observer.callback().accept(result);
         }

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,12 @@ final class PublishOperation implements StoreOperation.Listener {
         /** Returns why it must not supersede {@code newerRecord}, or null if it may. */
         @Nullable
         OperationResult findConflict(SignedRecord newerRecord);
+
+        /** Returns whether, once it is saved, a record that another host has published since may replace it. */
+        boolean mayYieldToLaterRecord();
+
+        /** Returns whether it was signed without knowledge of the current record, which may turn out to forbid it. */
+        boolean mayBeRefused();
 
         /** Signs it above the record that was last passed to {@link #findConflict}. */
         SignedRecord signRecord();
@@ -37,6 +44,10 @@ final class PublishOperation implements StoreOperation.Listener {
     private final long deadlineMillis;
     private SignedRecord record;
     private List<StoreOperation> stores = List.of();
+
+    /** The stores of later epochs, whose replicas may lack the record that forbids this one, until the current epoch has accepted it. */
+    private List<StoreOperation> deferredStores = List.of();
+
     private final List<OperationResult> results = new ArrayList<>();
     private boolean finished;
 
@@ -60,12 +71,35 @@ final class PublishOperation implements StoreOperation.Listener {
     void start() {
         List<StoreOperation> previousStores = stores;
         results.clear();
-        stores = context.network().getRoutingKeys(context.environment().crypto(), record).stream()
+        CryptoSuite crypto = context.environment().crypto();
+        List<RoutingKey> routingKeys = context.network().getRoutingKeys(crypto, record);
+        stores = routingKeys.stream()
                 .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, this))
                 .toList();
-        stores.forEach(store -> store.start(deadlineMillis));
+        int currentIndex = draft.mayBeRefused()
+                ? routingKeys.indexOf(context.network()
+                        .getRoutingKeyAt(
+                                crypto,
+                                record.getKey(),
+                                context.environment().clock().getWallTimeMillis()))
+                : -1;
+        deferredStores = currentIndex < 0 ? List.of() : stores.subList(currentIndex + 1, stores.size());
+        getStartedStores().forEach(store -> store.start(deadlineMillis));
         // Cancelled last, so that the demand for the service's tunnels is never interrupted.
         previousStores.forEach(StoreOperation::cancel);
+    }
+
+    private List<StoreOperation> getStartedStores() {
+        return stores.subList(0, stores.size() - deferredStores.size());
+    }
+
+    @Override
+    public void handleQuorum(StoreOperation store) {
+        if (stores.indexOf(store) == getStartedStores().size() - 1) {
+            List<StoreOperation> laterStores = deferredStores;
+            deferredStores = List.of();
+            laterStores.forEach(laterStore -> laterStore.start(deadlineMillis));
+        }
     }
 
     /** Stops the stores and reports {@code result}, unless the operation has ended. */
@@ -95,9 +129,22 @@ final class PublishOperation implements StoreOperation.Listener {
             // Signing again would supersede the later publish, which continues above newerRecord if it must.
             return false;
         }
+        if (draft.mayYieldToLaterRecord() && isSavedBefore(newerRecord)) {
+            // Hosts that each signed again would supersede one another until their deadlines.
+            return false;
+        }
         record = draft.signRecord();
         start();
         return true;
+    }
+
+    /** The save intersects every earlier one, so {@code newerRecord} was not saved before this publish began. */
+    private boolean isSavedBefore(SignedRecord newerRecord) {
+        RecordHeader header = record.getHeader();
+        RecordHeader newerHeader = newerRecord.getHeader();
+        return stores.stream().allMatch(StoreOperation::hasClosestSave)
+                && newerHeader.version() > header.version()
+                && newerHeader.expiresAtMillis() >= header.expiresAtMillis();
     }
 
     @Override
@@ -114,7 +161,7 @@ final class PublishOperation implements StoreOperation.Listener {
     @Override
     public void handleResult(OperationResult result) {
         results.add(result);
-        if (results.size() == stores.size()) {
+        if (results.size() == getStartedStores().size()) {
             OperationResult weakestResult = Collections.min(
                     results,
                     Comparator.comparingInt(PublishOperation::rankResult)

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -79,7 +80,9 @@ public final class Publisher {
                     new ReaderGuard(context.environment().crypto(), service, restrictionMemory),
                     probe,
                     new CheckedPublishQueue(context, probe),
-                    new SigningHistory(signer.getLastStamp()));
+                    new SigningHistory(signer.getLastStamp()),
+                    new EarlierCalls(),
+                    new HashSet<>());
         } else {
             host = null;
         }
@@ -121,7 +124,6 @@ public final class Publisher {
 
     /** Like {@link #keepAlive}, for a service that other hosts may publish too. {@code listener} learns of their records. */
     public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
-        stopCoordinator();
         backoff.reset();
         Publish.Host current = Objects.requireNonNull(host);
         HostCoordinator previous = coordinator;
@@ -133,7 +135,8 @@ public final class Publisher {
                         republisher,
                         (hostedRecord, hostedPolicy, callback) ->
                                 enqueueCall(hostedRecord, hostedPolicy, currentRoleCheck, callback),
-                        this::cancelHostedCalls),
+                        this::cancelHostedCalls,
+                        () -> Objects.requireNonNull(coordinator)),
                 role,
                 record,
                 policy,
@@ -200,12 +203,17 @@ public final class Publisher {
         return () -> idleCallback = null;
     }
 
-    /** Closes this publisher so that none of its calls supersedes one of {@code successor}, which has another key of the service. */
+    /** Orders this publisher's calls before those of {@code successor}, which has another key of the service, and closes it after them. */
     public void handOverTo(Publisher successor) {
         stopHosting();
-        copyCallsLatestFirst().forEach(Publish::stopSigning);
-        successor.signer.continueAfter(signer);
-        close();
+        successor.getEarlierCalls().addCalls(copyCallsLatestFirst(), getEarlierCalls());
+        if (signer.hasSigned()) {
+            successor.signer.continueAbove(signer.getLastStamp().version());
+        }
+        runWhenIdle(() -> {
+            close();
+            successor.scheduleIdleCheck();
+        });
     }
 
     /** Stops hosting, and releases the tunnels once the publishes in progress have ended. */
@@ -213,6 +221,7 @@ public final class Publisher {
         stopHosting();
         if (host != null) {
             host.queue().close();
+            host.earlierCalls().stopSigning();
         }
         operations.close();
     }
@@ -221,6 +230,10 @@ public final class Publisher {
         if (coordinator != null) {
             coordinator.stop();
         }
+    }
+
+    private EarlierCalls getEarlierCalls() {
+        return Objects.requireNonNull(host).earlierCalls();
     }
 
     private void cancelHostedCalls() {
@@ -255,7 +268,9 @@ public final class Publisher {
         if (idleCallback != null) {
             context.schedule(0, () -> {
                 Runnable callback = idleCallback;
-                if (callback != null && pendingCalls.isEmpty()) {
+                if (callback != null
+                        && pendingCalls.isEmpty()
+                        && !getEarlierCalls().hasPendingCall()) {
                     idleCallback = null;
                     callback.run();
                 }
@@ -266,7 +281,10 @@ public final class Publisher {
     private void handleObservedRecord(SignedRecord record) {
         signer.handleObservedRecord(record);
         if (host != null) {
-            host.readers().handleObservedRecord(record);
+            // A lookup that began before the save of a widening must not restore the earlier readers.
+            if (!host.history().isReplacedOwnStamp(record.getStamp())) {
+                host.readers().handleObservedRecord(record);
+            }
             host.history().recordObservation(record.getStamp());
         }
     }

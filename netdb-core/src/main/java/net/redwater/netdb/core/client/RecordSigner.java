@@ -104,10 +104,11 @@ final class RecordSigner {
         }
     }
 
-    /** Makes later versions exceed those of {@code predecessor}, which may still be on their way to the replicas. */
-    void continueAfter(RecordSigner predecessor) {
-        long version = Math.max(predecessor.highestVersion, predecessor.predecessorVersion);
-        predecessorVersion = version < maxVersion ? version : 0;
+    /** Makes later versions exceed {@code version}, which another key of the service has signed, if this key can. */
+    void continueAbove(long version) {
+        if (version < maxVersion) {
+            predecessorVersion = Math.max(predecessorVersion, version);
+        }
     }
 
     /** Returns whether this master key has observed a delegation that was issued after {@code runningMillis}. */

@@ -52,6 +52,7 @@ final class Republisher {
     private Cancellable publishTimer = Cancellable.NONE;
     private Cancellable checkTimer = Cancellable.NONE;
     private Cancellable warningTimer = Cancellable.NONE;
+    private boolean hasScheduledWarning;
 
     private record Publication(
             Supplier<RecordBody> bodySupplier,
@@ -81,6 +82,16 @@ final class Republisher {
         publishTimer.cancel();
         checkTimer.cancel();
         warningTimer.cancel();
+        hasScheduledWarning = false;
+    }
+
+    /** Warns before the lapse of a record that a lookup has found, unless this publication has a record of its own to warn of. */
+    void handleLiveRecord(long expiresAtMillis, long lifetimeMillis) {
+        long remainingMillis = expiresAtMillis - context.environment().clock().getWallTimeMillis();
+        if (isRunning() && !hasScheduledWarning && remainingMillis > 0) {
+            scheduleWarning(
+                    context.getMonotonicMillis() + remainingMillis - lifetimeMillis, lifetimeMillis, expiresAtMillis);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // A second start with equal arguments also replaces the publication.
@@ -92,6 +103,12 @@ final class Republisher {
         long startMillis = context.getMonotonicMillis();
         current.publishAction().accept(body, result -> {
             SignedRecord record = result.getServedRecord();
+            if (isRunning() && record != null) {
+                // In a stream of updates, every save may be that of a replaced publication.
+                RecordHeader header = record.getHeader();
+                scheduleWarning(
+                        startMillis, header.expiresAtMillis() - header.publishTimeMillis(), header.expiresAtMillis());
+            }
             if (current == publication && record != null) {
                 handleSave(record, body, startMillis);
             } else if (current == publication) {
@@ -105,7 +122,6 @@ final class Republisher {
         RecordHeader header = record.getHeader();
         long lifetimeMillis = header.expiresAtMillis() - header.publishTimeMillis();
         backoff.reset();
-        lapseAtMillis = startMillis + lifetimeMillis;
         double intervalFraction =
                 context.environment().random().nextDouble(MIN_INTERVAL_FRACTION, MAX_INTERVAL_FRACTION);
         long intervalMillis = (long) (lifetimeMillis * intervalFraction);
@@ -119,11 +135,17 @@ final class Republisher {
         if (startMillis < gapEndMillis) {
             scheduleRepair(gapEndMillis);
         }
+        scheduleCheck(new SavedVersion(context, record, body), true);
+    }
+
+    /** {@code startMillis} is the monotonic time at which the record's lifetime began, and {@code expiresAtMillis} a wall time. */
+    private void scheduleWarning(long startMillis, long lifetimeMillis, long expiresAtMillis) {
+        lapseAtMillis = startMillis + lifetimeMillis;
+        hasScheduledWarning = true;
         warningTimer.cancel();
         warningTimer = context.schedule(
                 startMillis + (long) (lifetimeMillis * WARNING_FRACTION) - context.getMonotonicMillis(),
-                () -> Objects.requireNonNull(publication).listener().handleLapseWarning(header.expiresAtMillis()));
-        scheduleCheck(new SavedVersion(context, record, body), true);
+                () -> Objects.requireNonNull(publication).listener().handleLapseWarning(expiresAtMillis));
     }
 
     private void scheduleRetry(OperationResult failure) {

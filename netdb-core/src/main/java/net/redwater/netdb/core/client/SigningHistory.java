@@ -33,6 +33,11 @@ final class SigningHistory {
         return ownStamps.contains(stamp);
     }
 
+    /** Returns whether this publisher has signed {@code stamp}, and saved a later version. */
+    boolean isReplacedOwnStamp(VersionStamp stamp) {
+        return isOwnStamp(stamp) && stamp.version() < savedVersion;
+    }
+
     /** {@code clients} is null for a public record or a withdrawal. */
     void recordSignature(VersionStamp stamp, @Nullable List<ClientPublicKey> clients) {
         ownStamps.add(stamp);

@@ -51,6 +51,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
         /** Reports that honest replicas refuse the record as future-dated. Returns whether that has ended this store. */
         boolean handleFutureDate();
 
+        /** Reports that lookups under the routing key of {@code store} now find its record, or a later one of the publisher. */
+        void handleQuorum(StoreOperation store);
+
         void handleResult(OperationResult result);
     }
 
@@ -123,6 +126,14 @@ final class StoreOperation implements AttemptScheduler.Operation {
     /** Counts attempts, because each one avoids the tunnels that lost the others. While attempts are refused, only responses count. */
     int getProgress() {
         return context.lane().isCongested() ? responseCount : scheduler.getAttemptCount();
+    }
+
+    long getVersion() {
+        return record.getHeader().version();
+    }
+
+    boolean hasClosestSave() {
+        return strength.compareTo(WriteTally.Strength.CLOSEST_SAVE) >= 0;
     }
 
     boolean isAwaitingFirstResponse() {
@@ -264,6 +275,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
         if (quorumStrength.compareTo(strength) > 0) {
             strength = quorumStrength;
             storedRecord = quorumRecord;
+            listener.handleQuorum(this);
         }
     }
 

@@ -51,8 +51,15 @@ final class DirectoryFixture {
 
     final TestRecords records = new TestRecords("service");
     final InMemoryNetwork network = new InMemoryNetwork(1, records.crypto);
-    final NetworkDefinition definition =
-            new NetworkDefinition(TestRecords.PARAMETERS, (key, wallTimeMillis) -> 0, List.of(), List.of());
+
+    /** The wall time of the only rotation. */
+    long rotationMillis = Long.MAX_VALUE;
+
+    final NetworkDefinition definition = new NetworkDefinition(
+            TestRecords.PARAMETERS,
+            (key, wallTimeMillis) -> wallTimeMillis < rotationMillis ? 0 : 1,
+            List.of(),
+            List.of());
     final RoutingKey routingKey =
             definition.getRoutingKey(records.crypto, records.service.address().key(), 0);
     final AtomicBoolean tunnelsRefusing = new AtomicBoolean();

@@ -32,20 +32,14 @@ abstract class HostingTestBase {
     /** Stands for the tunnel ID of a record that is not found, or that the client may not read. */
     static final long NO_TUNNEL = -1;
 
-    final DirectoryFixture fixture;
-    final ServiceIdentity master;
+    final DirectoryFixture fixture = new DirectoryFixture(8);
+    final ServiceIdentity master = fixture.records.service;
     private final Set<DroppedRequests> droppedRequests = new HashSet<>();
     private int readerCount;
 
     private record DroppedRequests(Endpoint source, RequestType type) {}
 
     HostingTestBase() {
-        this(new DirectoryFixture(8));
-    }
-
-    HostingTestBase(DirectoryFixture fixture) {
-        this.fixture = fixture;
-        master = fixture.records.service;
         for (DirectoryFixture.Router replica : fixture.floodfills.values()) {
             for (RequestType type : List.of(RequestType.LOOKUP, RequestType.STORE)) {
                 replica.handlerOverrides.put(type, request -> {
@@ -104,6 +98,7 @@ abstract class HostingTestBase {
         final DirectoryFixture.Router router = fixture.new Router();
         final List<OperationResult> results = new ArrayList<>();
         final List<Long> standbyVersions = new ArrayList<>();
+        final List<Long> warnedExpiries = new ArrayList<>();
         Publisher publisher;
         private final ServiceIdentity key;
 
@@ -155,6 +150,11 @@ abstract class HostingTestBase {
         @Override
         public void handleResult(OperationResult result) {
             results.add(result);
+        }
+
+        @Override
+        public void handleLapseWarning(long expiresAtMillis) {
+            warnedExpiries.add(expiresAtMillis);
         }
 
         @Override

@@ -3,9 +3,15 @@ package net.redwater.netdb.core.directory;
 import static net.redwater.netdb.core.record.TestRecords.createBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +100,40 @@ class StandbyTakeoverTest extends HostingTestBase {
         primary.router.host.crashProcess();
         fixture.advanceTime(LIFETIME_MILLIS);
         assertThat(findTunnelId()).isEqualTo(99);
+    }
+
+    @Test
+    void standbyWhoseUpdatesAreFasterThanItsLookupsWaitsAndThenTakesOver() {
+        publishShortLivedRecord(10_000);
+        fixture.network.setDelayMillis(200);
+
+        for (int count = 0; count < 30; count++) {
+            standby.publisher.hostService(createBody(99), HostRole.STANDBY, ReaderPolicy.KEEP_RESTRICTION, standby);
+            fixture.advanceTime(333);
+        }
+
+        assertThat(standby.standbyVersions).isNotEmpty();
+        assertThat(standby.results).isNotEmpty();
+        fixture.advanceTime(10_000);
+        assertThat(standby.results).hasOnlyElementsOfType(OperationResult.Saved.class);
+        assertThat(standby.results.size() + standby.standbyVersions.size()).isGreaterThanOrEqualTo(30);
+        assertThat(findTunnelId()).isEqualTo(99);
+    }
+
+    @Test
+    void standbyKeepsItsMarginBeforeAnEarlyExpiryOfTheEntryPoints() {
+        publishShortLivedRecord(90_000);
+        standby.hostService(createBody(99), HostRole.STANDBY);
+
+        fixture.advanceTime(42_000);
+        assertThat(findTunnelId()).isEqualTo(1);
+        fixture.advanceTime(8000);
+        assertThat(findTunnelId()).isEqualTo(99);
+    }
+
+    private void publishShortLivedRecord(long lifetimeMillis) {
+        EntryPoint entryPoint = new EntryPoint(new RecordKey(1, 2, 3, 4), 1, fixture.getWallMillis() + lifetimeMillis);
+        assertSaved(primary.publishOnce(new ServiceRecord(List.of(entryPoint), Map.of())));
     }
 
     @Test

@@ -135,9 +135,9 @@ class StandbyTest {
                 new ServiceRecord(List.of(new EntryPoint(reader.getIdentity().key(), 1, expiryMillis)), Map.of()));
         RecordedPublication standby = RecordedPublication.start(secondHost, master, secondRecord, HostRole.STANDBY);
 
-        network.advanceTime(170_000);
+        network.advanceTime(expiryMillis - 47_000 - network.getTimeMillis());
         assertThat(standby.results).isEmpty();
-        network.advanceTime(expiryMillis - 5000 - network.getTimeMillis());
+        network.advanceTime(expiryMillis - 35_000 - network.getTimeMillis());
         assertFound(reader, master, secondRecord);
     }
 

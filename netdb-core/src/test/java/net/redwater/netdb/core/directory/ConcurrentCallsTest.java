@@ -1,0 +1,121 @@
+package net.redwater.netdb.core.directory;
+
+import static net.redwater.netdb.core.record.TestRecords.createBody;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls for one service that overlap, on one host or on several. */
+class ConcurrentCallsTest extends HostingTestBase {
+    private final Host host = new Host(master);
+
+    @Test
+    void threeHostsSaveTheirPublishesWhileTwoWitnessesAreDown() {
+        assertThat(publishFromThreeHosts(createBody(1))).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
+    }
+
+    @Test
+    @KnownIssue(bug = "62", failure = "results of concurrent restricted publishes")
+    void threeHostsSaveTheirRestrictedPublishesWhileTwoWitnessesAreDown() {
+        assertThat(publishFromThreeHosts(createRestrictedBody(1, 0)))
+                .as("results of concurrent restricted publishes")
+                .hasOnlyElementsOfType(OperationResult.Saved.class);
+    }
+
+    @ParameterizedTest(name = "after {0} ms")
+    @ValueSource(longs = {0, 10, 20, 30, 40, 50, 60, 70, 80})
+    void removalThatOverlapsTheWideningBeforeItIsSaved(long delayMillis) {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+
+        host.publisher.publishService(createRestrictedBody(2, 0, 1, 2), ReaderPolicy.WIDEN, host.results::add);
+        fixture.advanceTime(delayMillis);
+        assertSaved(host.publishOnce(createRestrictedBody(3, 0, 1)));
+
+        assertThat(findTunnelIdAs(1)).isEqualTo(3);
+        assertThat(findTunnelIdAs(2)).isEqualTo(NO_TUNNEL);
+    }
+
+    @Test
+    void callAfterAWideningThatFailsIsRejected() {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+        host.dropRequests(RequestType.STORE);
+
+        host.publisher.publishService(createRestrictedBody(2, 0, 1), ReaderPolicy.WIDEN, host.results::add);
+
+        assertThat(host.publishOnce(createRestrictedBody(3, 0, 1))).isEqualTo(WIDENED);
+    }
+
+    @Test
+    void burstOfCallsLetsOtherTasksRunBetweenItsSignatures() {
+        IntStream.range(0, 50).forEach(index -> host.startPublish(createRestrictedBody(index, 0)));
+        Set<Long> versionsBetweenTasks = new HashSet<>();
+
+        fixture.network
+                .getScheduler()
+                .runUntil(
+                        () -> {
+                            versionsBetweenTasks.add(host.publisher.getVersionFloor());
+                            return host.results.size() == 50;
+                        },
+                        10_000);
+
+        assertThat(versionsBetweenTasks).hasSizeGreaterThanOrEqualTo(50);
+        assertThat(host.results).hasSize(50).hasOnlyElementsOfType(OperationResult.Saved.class);
+    }
+
+    @Test
+    void overlappingUpdatesThatAreSavedCauseNoLapseWarning() {
+        host.hostService(createBody(1), HostRole.PRIMARY);
+        fixture.advanceTime(LIFETIME_MILLIS * 8 / 10);
+        fixture.network.setDelayMillis(300);
+
+        for (int count = 0; count < 120; count++) {
+            host.hostService(createBody(2), HostRole.PRIMARY);
+        }
+
+        assertThat(host.results).hasOnlyElementsOfType(OperationResult.Saved.class);
+        assertThat(host.warnedExpiries).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(HostRole.class)
+    void hostThatCannotReplaceTheRecordOfAnEarlierCallWarnsBeforeItsLapse(HostRole role) {
+        SignedRecord live = new Host(master).publishOnce(createBody(1)).getServedRecord();
+        host.dropRequests(RequestType.STORE);
+
+        host.hostService(createBody(2), role);
+        fixture.advanceTime(LIFETIME_MILLIS - 10_000);
+
+        assertThat(host.warnedExpiries).containsExactly(live.getHeader().expiresAtMillis());
+    }
+
+    private List<OperationResult> publishFromThreeHosts(ServiceRecord record) {
+        fixture.table
+                .getReplicas(fixture.routingKey)
+                .senior()
+                .subList(0, 2)
+                .forEach(witness -> fixture.floodfills.get(witness).host.crashProcess());
+        List<OperationResult> results = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            new Host(master).publisher.publishService(record, ReaderPolicy.KEEP_RESTRICTION, results::add);
+            fixture.advanceTime(700);
+        }
+        fixture.advanceTime(10_000);
+        return results;
+    }
+}
