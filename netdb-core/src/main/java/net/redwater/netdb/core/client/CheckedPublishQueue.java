@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -28,35 +27,22 @@ final class CheckedPublishQueue {
 
     private boolean startingBacklog;
 
-    /** When one publish may start. */
-    interface StartConditions {
-        /** Returns whether it may start although its lookup is slow. */
-        boolean mayStopWaitingForLookup();
-
-        boolean mayIgnoreLookupFailure();
-
-        /** Returns whether it depends on the result of an earlier call, whose deadline precedes its own. */
-        boolean isAwaitingEarlierCall();
-    }
-
     CheckedPublishQueue(ClientContext context, RecordProbe probe) {
         this.context = context;
         this.probe = probe;
     }
 
     /**
-     * Runs {@code starter} after a lookup, with its version, or with null if {@code conditions} let it do without one. Otherwise
+     * Runs {@code starter} after a lookup, with its version, or with null if {@code publish} can do without one. Otherwise
      * {@code callback} gets the lookup's failure. The returned handle must be cancelled when the call ends.
      */
     Cancellable submitChecked(
-            StartConditions conditions,
-            Consumer<RecordProbe.@Nullable Version> starter,
-            Consumer<OperationResult> callback) {
-        Call call = new Call(callback, conditions::isAwaitingEarlierCall);
+            Publish publish, Consumer<RecordProbe.@Nullable Version> starter, Consumer<OperationResult> callback) {
+        Call call = new Call(callback, publish);
         call.check = probe.findNewestVersion(
                 version -> call.setStarter(() -> starter.accept(version)),
                 failure -> call.setStarter(() -> {
-                    if (conditions.mayIgnoreLookupFailure()) {
+                    if (publish.mayIgnoreLookupFailure()) {
                         starter.accept(null);
                     } else {
                         // The last known record of a lookup has no meaning in the result of a publish.
@@ -69,17 +55,17 @@ final class CheckedPublishQueue {
         long lifetimeMillis = context.network().parameters().serviceLifetimeMillis();
         call.checkTimer = context.schedule(
                 Math.min(MAX_OPTIONAL_CHECK_MILLIS, lifetimeMillis / LIFETIME_PER_OPTIONAL_CHECK), () -> {
-                    if (conditions.mayStopWaitingForLookup()) {
+                    if (publish.mayStopWaitingForLookup()) {
                         call.setStarter(() -> starter.accept(null));
                     }
                 });
         return call;
     }
 
-    /** Runs {@code starter} without a lookup, once the earlier calls have started. */
-    Cancellable submitUnchecked(Runnable starter) {
-        Call call = new Call(null, () -> false);
-        call.setStarter(starter);
+    /** Starts {@code publish} without a lookup, once the earlier calls have started. */
+    Cancellable submitUnchecked(Publish publish) {
+        Call call = new Call(null, publish);
+        call.setStarter(publish::start);
         return call;
     }
 
@@ -99,6 +85,13 @@ final class CheckedPublishQueue {
     /** Returns whether the call that is starting has waited for earlier ones to be sealed and signed. */
     boolean isStartingBacklog() {
         return startingBacklog;
+    }
+
+    /** Returns the call after the one that is starting, if it no longer waits for its lookup. */
+    @Nullable
+    Publish findNextPublish() {
+        Call call = calls.peek();
+        return call == null || call.starter == null ? null : call.publish;
     }
 
     /** Starts one call per task, because sealing a record for 127 clients occupies the loop for about 10 ms. */
@@ -121,20 +114,20 @@ final class CheckedPublishQueue {
 
     private boolean isNextCallReady() {
         Call call = calls.peek();
-        return call != null && call.starter != null && !call.awaitingEarlierCall.getAsBoolean();
+        return call != null && call.starter != null && !call.publish.isAwaitingEarlierCall();
     }
 
     private final class Call implements Cancellable {
         /** Null if the call needs no lookup. */
         private final @Nullable Consumer<OperationResult> closeCallback;
 
-        private final BooleanSupplier awaitingEarlierCall;
+        private final Publish publish;
         private Cancellable check = Cancellable.NONE;
         private Cancellable checkTimer = Cancellable.NONE;
         private @Nullable Runnable starter;
 
-        Call(@Nullable Consumer<OperationResult> closeCallback, BooleanSupplier awaitingEarlierCall) {
-            this.awaitingEarlierCall = awaitingEarlierCall;
+        Call(@Nullable Consumer<OperationResult> closeCallback, Publish publish) {
+            this.publish = publish;
             this.closeCallback = closeCallback;
             calls.add(this);
         }

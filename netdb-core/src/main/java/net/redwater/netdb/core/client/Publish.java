@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -17,9 +18,13 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a {@link Publisher}, from its lookup to its result. It decides before each signature whether the call may still sign. */
-final class Publish implements PublishOperation.Draft, CheckedPublishQueue.StartConditions {
+final class Publish implements PublishOperation.Draft {
     /** A call in a backlog is not signed with less time left, so that the versions before it can be saved. */
     private static final long MIN_STORE_MILLIS = 1000;
+
+    /** Lets the calls of one burst get the result that the last of them has at its timeout. */
+    private static final long JOIN_GRACE_MILLIS =
+            OperationGuard.CALL_TIMEOUT_MILLIS - AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
 
     static final OperationResult CANCELLED =
             new OperationResult.Unavailable("the publication was closed, or has yielded to another host");
@@ -91,6 +96,11 @@ final class Publish implements PublishOperation.Draft, CheckedPublishQueue.Start
     private @Nullable PublishOperation operation;
     private byte[] encodedBody = new byte[0];
 
+    /** The earlier calls that have signed nothing, and get this call's result. */
+    private List<Publish> joinedCalls = new ArrayList<>(0);
+
+    private Cancellable joinTimer = Cancellable.NONE;
+
     /** False if the call consults neither the network nor the disk before it signs. */
     private boolean checked;
 
@@ -122,7 +132,7 @@ final class Publish implements PublishOperation.Draft, CheckedPublishQueue.Start
         checked = true;
         CheckedPublishQueue queue = getHost().queue();
         queueEntry = body == null
-                ? queue.submitUnchecked(this::start)
+                ? queue.submitUnchecked(this)
                 : queue.submitChecked(this, this::handleLookup, this::finish);
     }
 
@@ -205,21 +215,18 @@ final class Publish implements PublishOperation.Draft, CheckedPublishQueue.Start
         return redatedRecord == null ? null : recordSignature(redatedRecord);
     }
 
-    @Override
-    public boolean mayStopWaitingForLookup() {
+    boolean mayStopWaitingForLookup() {
         return !roleCheck.isReadRequired() && canSignWithoutLookup();
     }
 
     /** A lookup that fails long before its timeout has read the replicas. Only the disk or a disputed time withheld its result. */
-    @Override
-    public boolean mayIgnoreLookupFailure() {
+    boolean mayIgnoreLookupFailure() {
         return (!roleCheck.isReadRequired() || getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2)
                 && canSignWithoutLookup();
     }
 
     /** The readers of an earlier widening count only once it is saved. */
-    @Override
-    public boolean isAwaitingEarlierCall() {
+    boolean isAwaitingEarlierCall() {
         return !getHost().widenings().isEmpty() && isWideningForbidden();
     }
 
@@ -236,6 +243,11 @@ final class Publish implements PublishOperation.Draft, CheckedPublishQueue.Start
     }
 
     private void handleLookup(RecordProbe.@Nullable Version version) {
+        Publish next = getHost().queue().findNextPublish();
+        if (next != null && isReplaceableBy(next)) {
+            joinCall(next);
+            return;
+        }
         if (getHost().queue().isStartingBacklog() && getRemainingMillis() < MIN_STORE_MILLIS) {
             finish(OperationResult.Busy.DEFAULT);
             return;
@@ -254,6 +266,26 @@ final class Publish implements PublishOperation.Draft, CheckedPublishQueue.Start
         } else {
             cancel();
         }
+    }
+
+    /** Returns whether sealing this restricted record is needless, because {@code next} supersedes it and meets the same conditions. */
+    private boolean isReplaceableBy(Publish next) {
+        long nowMillis = context.environment().clock().getWallTimeMillis();
+        return clients != null
+                && clients.equals(next.clients)
+                && policy == next.policy
+                && roleCheck.equals(next.roleCheck)
+                && signer.findRejection(body, nowMillis) == null
+                && signer.findRejection(next.body, nowMillis) == null;
+    }
+
+    /** Ends this call with the result of {@code next}, or at its own deadline. */
+    private void joinCall(Publish next) {
+        next.joinedCalls = joinedCalls;
+        joinedCalls = new ArrayList<>(0);
+        next.joinedCalls.add(this);
+        joinTimer =
+                context.schedule(getRemainingMillis() + JOIN_GRACE_MILLIS, () -> finish(OperationResult.Busy.DEFAULT));
     }
 
     private void startOperation(Consumer<OperationResult> guardedCallback) {
@@ -375,7 +407,9 @@ final class Publish implements PublishOperation.Draft, CheckedPublishQueue.Start
             if (host != null) {
                 host.widenings().remove(this);
             }
+            joinTimer.cancel();
             queueEntry.cancel();
+            joinedCalls.forEach(call -> call.finish(result));
             observer.callback().accept(result);
         }
     }

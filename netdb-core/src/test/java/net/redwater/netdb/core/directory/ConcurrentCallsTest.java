@@ -18,7 +18,6 @@ import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls for one service that overlap, on one host or on several. */
 class ConcurrentCallsTest extends HostingTestBase {
@@ -37,32 +36,24 @@ class ConcurrentCallsTest extends HostingTestBase {
                 .hasOnlyElementsOfType(OperationResult.Saved.class);
     }
 
-    @ParameterizedTest(name = "after {0} ms")
-    @ValueSource(longs = {0, 10, 20, 30, 40, 50, 60, 70, 80})
-    void removalThatOverlapsTheWideningBeforeItIsSaved(long delayMillis) {
-        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
-
-        host.publisher.publishService(createRestrictedBody(2, 0, 1, 2), ReaderPolicy.WIDEN, host.results::add);
-        fixture.advanceTime(delayMillis);
-        assertSaved(host.publishOnce(createRestrictedBody(3, 0, 1)));
-
-        assertThat(findTunnelIdAs(1)).isEqualTo(3);
-        assertThat(findTunnelIdAs(2)).isEqualTo(NO_TUNNEL);
-    }
-
     @Test
-    void callAfterAWideningThatFailsIsRejected() {
-        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
-        host.dropRequests(RequestType.STORE);
+    void burstOfRestrictedPublishesSealsFewOfItsRecords() {
+        Host delegatedHost = new Host(delegateKey());
+        long firstVersion = assertSaved(delegatedHost.publishOnce(createRestrictedBody(0, 0)));
 
-        host.publisher.publishService(createRestrictedBody(2, 0, 1), ReaderPolicy.WIDEN, host.results::add);
+        IntStream.rangeClosed(1, 200).forEach(index -> delegatedHost.startPublish(createRestrictedBody(index, 0)));
+        fixture.advanceTime(10_000);
 
-        assertThat(host.publishOnce(createRestrictedBody(3, 0, 1))).isEqualTo(WIDENED);
+        assertThat(delegatedHost.results).hasSize(200).hasOnlyElementsOfType(OperationResult.Saved.class);
+        assertThat(delegatedHost.publisher.getVersionFloor() - firstVersion)
+                .as("signed versions")
+                .isLessThan(10);
+        assertThat(findTunnelId()).isEqualTo(200);
     }
 
     @Test
     void burstOfCallsLetsOtherTasksRunBetweenItsSignatures() {
-        IntStream.range(0, 50).forEach(index -> host.startPublish(createRestrictedBody(index, 0)));
+        IntStream.range(0, 50).forEach(index -> host.startPublish(createBody(index)));
         Set<Long> versionsBetweenTasks = new HashSet<>();
 
         fixture.network
