@@ -9,3 +9,7 @@ old table to each other, and answered `NOT_FOUND` after it had healed.
 
 **Test.** `SplitTest.majorityThatReturnsBehindAPartitionHasTheSurvivorsTable`. The script required the removal by the 3, and was replaced by one in which
 the 17 save records before the partition heals. It finds them in 1,920 of 1,920 lookups.
+
+**Still open.** A table can also shrink by many removals of under a third each. In a simulation, 15 of 20 floodfills that were removed in 4 stages restarted together behind a
+partition, and confirmed tables of 14 and 10 to each other. They are a majority of those tables, and only the few that left last know of a newer one, which looks like a lie.
+No fix was tried; it needs signed rosters. `SplitTest.floodfillsThatWereRemovedInStagesConfirmNoOldTable` is expected to fail.

@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,24 @@ class SenderAuthenticationTest {
         network.scheduler.advanceTime(20);
 
         assertThat(handledRequests).singleElement().matches(request -> request.isSentBy(peer.getContact()));
+    }
+
+    @Test
+    @KnownIssue(bug = "26", failure = "sender behind a forwarded port")
+    void directRequestAuthenticatesAFloodfillThatIsListedWithAnotherPort() {
+        Contact contact = peer.getContact();
+        Endpoint source = contact.endpoint();
+        Contact listed = new Contact(
+                contact.routerKey(),
+                contact.encryptionKey(),
+                new Endpoint(source.addressHigh(), source.addressLow(), source.port() + 1));
+
+        peer.exchange().getDirectChannel().send(createRequest(RequestType.FETCH), response -> {});
+        network.scheduler.advanceTime(20);
+
+        assertThat(handledRequests.get(0).isSentBy(listed))
+                .as("sender behind a forwarded port")
+                .isTrue();
     }
 
     @Test

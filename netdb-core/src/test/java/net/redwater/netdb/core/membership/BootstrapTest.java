@@ -12,6 +12,7 @@ import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -293,6 +294,21 @@ class BootstrapTest {
         router.start();
 
         cluster.waitForAgreement(4, 2000);
+    }
+
+    @Test
+    @KnownIssue(bug = "29", failure = "table of the new router")
+    void newRouterJoinsAfterTwoOfThreeFoundersHaveLeft() {
+        MembershipCluster cluster = MembershipCluster.start(3, 6);
+        cluster.getRouters(3, 9).forEach(MembershipRouter::optIn);
+        cluster.waitForAgreement(9, MembershipCluster.ESTABLISHMENT_MILLIS);
+        cluster.getRouters(0, 2).forEach(MembershipRouter::crash);
+        cluster.waitForAgreement(7, 110_000);
+
+        MembershipRouter router = cluster.addRouter().start();
+        cluster.advanceTime(90_000);
+
+        assertThat(router.getFloodfills()).as("table of the new router").hasSize(7);
     }
 
     @Test

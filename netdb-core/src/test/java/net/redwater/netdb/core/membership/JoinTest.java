@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class JoinTest {
@@ -161,6 +163,35 @@ class JoinTest {
                 router -> assertThat(router.findEntry(floodfill)).isNull());
         cluster.waitForAgreement(9, MembershipCluster.RETURN_MILLIS - SlotSchedule.MAX_VIEW_LAG_MILLIS);
         assertThat(observer.findEntry(floodfill)).isEqualTo(expected);
+    }
+
+    @Test
+    @KnownIssue(bug = "30", failure = "entry after the return")
+    void removedFloodfillReturnsWithItsAgeFromItsIdentityAlone() {
+        MembershipRouter floodfill = establishFloodfill();
+
+        assertReturnsWithItsAge(floodfill, () -> floodfill.getStoredRows().clear());
+    }
+
+    @Test
+    @KnownIssue(bug = "31", failure = "entry after the return")
+    void removedFloodfillReturnsWithItsAgeAfterMostOthersHaveJoined() {
+        assertReturnsWithItsAge(establishFloodfill(), () -> {
+            IntStream.range(0, 24).forEach(index -> cluster.addRouter().start().optIn());
+            cluster.waitForAgreement(32, ESTABLISHMENT_MILLIS + 10_000);
+        });
+    }
+
+    private void assertReturnsWithItsAge(MembershipRouter floodfill, Runnable afterRemoval) {
+        Floodfill expected = observer.findEntry(floodfill);
+        floodfill.crash();
+        cluster.waitForAgreement(8, 110_000);
+        afterRemoval.run();
+
+        floodfill.start(Membership::recordRestart).optIn();
+        cluster.advanceTime(ESTABLISHMENT_MILLIS + 70_000);
+
+        assertThat(observer.findEntry(floodfill)).as("entry after the return").isEqualTo(expected);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,30 @@ class SplitTest {
                         && !router.getMembership().isReadable());
         cluster.healPartition();
         cluster.waitForAgreement(20, 5000);
+    }
+
+    @Test
+    @KnownIssue(bug = "21", failure = "sizes of the old tables in use")
+    void floodfillsThatWereRemovedInStagesConfirmNoOldTable() {
+        MembershipCluster cluster = MembershipCluster.start(20, 0);
+        int removedCount = 0;
+        for (int stageCount : List.of(6, 4, 3, 2)) {
+            cluster.getRouters(removedCount, removedCount + stageCount).forEach(MembershipRouter::crash);
+            removedCount += stageCount;
+            cluster.waitForAgreement(20 - removedCount, 110_000);
+            cluster.advanceTime(60_000);
+        }
+        List<MembershipRouter> removed = cluster.getRouters(0, removedCount);
+
+        cluster.partition(removed);
+        removed.forEach(MembershipRouter::restart);
+        cluster.advanceTime(20_000);
+
+        assertThat(removed.stream()
+                        .filter(router -> router.getMembership().isReadable())
+                        .map(router -> router.getFloodfills().size()))
+                .as("sizes of the old tables in use")
+                .isEmpty();
     }
 
     @Test

@@ -18,6 +18,7 @@ import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
@@ -127,6 +128,31 @@ class MembershipChangeTest {
         network.advanceTime(40_000);
 
         assertNoneDenied(network.getRouter(3), records);
+    }
+
+    @Test
+    @KnownIssue(bug = "27", failure = "lookup after the service retention")
+    void replicasWithoutASourceAnswerForAServiceAfterTheServiceRetention() {
+        NetworkParameters parameters = new NetworkParameters(1, 1000, 40_000, 3_600_000, 5000, false);
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(50)
+                .relayCount(4)
+                .parameters(parameters)
+                .start();
+        ServiceIdentity service = network.createService();
+        Stream.concat(
+                        network.getClosestReplicas(service.address()).stream(),
+                        network.getSeniorReplicas(service.address()).stream())
+                .distinct()
+                .forEach(SimulatedRouter::crash);
+
+        network.advanceTime(180_000 + parameters.getRetentionMillis(RecordType.SERVICE));
+
+        assertThat(network.getRouter(50).getNode().getMembership().getWriteTables())
+                .allMatch(table -> table.size() <= 42);
+        assertThat(network.getRouter(50).lookup(service.address()).getStatus())
+                .as("lookup after the service retention")
+                .isEqualTo(OperationResult.Status.NOT_FOUND);
     }
 
     @Test
