@@ -125,6 +125,13 @@ final class ServicePublisher {
         });
     }
 
+    /** States that the hosted record is that of a registration which was stored before the router's start. */
+    void restoreReaders() {
+        if (publisher != null && hostedRecord != null) {
+            publisher.restoreReaders(hostedRecord);
+        }
+    }
+
     /** Refuses an update that has more readers than the record that it would replace, which therefore stays in effect. */
     static Optional<Failure> findWidening(@Nullable ServiceRecord previous, ServiceRecord next, ReaderPolicy policy) {
         return previous != null && policy != ReaderPolicy.WIDEN && next.hasReaderOutside(previous)

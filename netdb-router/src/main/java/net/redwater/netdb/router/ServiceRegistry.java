@@ -152,8 +152,11 @@ public final class ServiceRegistry {
 
     /** Resumes the stored services. Called once, on the loop. */
     void start() {
-        store.loadRows()
-                .forEach(row -> new Registration(row).publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {}));
+        for (RegistrationStore.Row row : store.loadRows()) {
+            Registration registration = new Registration(row);
+            registration.publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {});
+            registration.publisher.restoreReaders();
+        }
     }
 
     /** Describes the services that cannot be published. It names none, because the health is public. Runs on the loop. */

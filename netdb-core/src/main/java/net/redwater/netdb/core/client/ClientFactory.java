@@ -45,7 +45,7 @@ public final class ClientFactory {
         this.membership = membership;
         validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
         versionMemory = new VersionMemory(environment, network.parameters());
-        restrictionMemory = new RestrictionMemory(environment, routerIdentity.seed());
+        restrictionMemory = new RestrictionMemory(environment, network.parameters(), routerIdentity.seed());
     }
 
     /** Creates a client. The same {@code identityName} on the same router resumes the same memory of versions. */

@@ -385,7 +385,7 @@ final class Publish implements PublishOperation.Draft {
             host.earlierCalls().stopSigning();
             host.history().recordSignature(record.getStamp(), clients);
             if (body != null) {
-                host.readers().handleSignedRecord(record);
+                host.readers().handleSignedRecord(record, clients);
             }
         }
         return record;
@@ -396,8 +396,12 @@ final class Publish implements PublishOperation.Draft {
             // A save intersects every earlier one, so no replica has shown a missed change of readers.
             signer.handleObservedRecord(saved.record());
         }
-        if (host != null && result.getServedRecord() != null && !marginPending) {
-            host.history().recordSave(signedVersion);
+        SignedRecord servedRecord = result.getServedRecord();
+        if (host != null && servedRecord != null) {
+            host.readers().handleSavedRecord(servedRecord);
+            if (!marginPending) {
+                host.history().recordSave(signedVersion);
+            }
         }
     }
 

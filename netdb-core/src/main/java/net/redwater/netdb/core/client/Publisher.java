@@ -144,6 +144,11 @@ public final class Publisher {
         coordinator.start(previous);
     }
 
+    /** States that the last version that this key signed on this router had the readers of {@code record}. */
+    public void restoreReaders(ServiceRecord record) {
+        Objects.requireNonNull(host).readers().restoreReaders(signer.getLastStamp(), record.authorizedClients());
+    }
+
     /** Stops republishing, and supersedes the record with a version that lookups report as not found. */
     public void withdraw(Consumer<OperationResult> callback) {
         stopCoordinator();

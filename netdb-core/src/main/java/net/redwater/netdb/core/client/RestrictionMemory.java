@@ -6,9 +6,13 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ReaderRestriction;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionTerms;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -17,7 +21,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last restriction that this router has signed or seen as a host of each service. It outlasts the record, the publication and
+ * The restrictions that this router has last signed or seen as a host of each service. They outlast the record, the publication and
  * the process. An entry is indexed by a keyed hash of the address, and names no client.
  */
 final class RestrictionMemory {
@@ -26,14 +30,81 @@ final class RestrictionMemory {
 
     private static final Storage.Table TABLE = Storage.Table.RESTRICTIONS;
 
-    /** The restriction of the record with {@code version}. */
-    record Entry(long version, long publishTimeMillis, ReaderRestriction restriction) {}
+    /**
+     * A host may publish only for the readers that both restrictions have.
+     *
+     * @param restriction that of the newest record, which has {@code version}, less the readers that an unsaved signature adds or removes
+     * @param observedRestriction that of the last record that the replicas showed, if it is not the newest, which may be unsaved
+     * @param highestVersion the highest of all that were signed or seen, which stays when versions fall (R2)
+     */
+    record Entry(
+            long version,
+            long publishTimeMillis,
+            ReaderRestriction restriction,
+            @Nullable ReaderRestriction observedRestriction,
+            long highestVersion) {
+        static Entry of(SignedRecord record, ReaderRestriction restriction, @Nullable Entry previous) {
+            long version = record.getHeader().version();
+            return new Entry(
+                    version,
+                    record.getHeader().publishTimeMillis(),
+                    restriction,
+                    null,
+                    previous == null ? version : Math.max(version, previous.highestVersion));
+        }
+
+        Entry withRestriction(ReaderRestriction newRestriction) {
+            return new Entry(version, publishTimeMillis, newRestriction, observedRestriction, highestVersion);
+        }
+
+        Entry withObservedRestriction(@Nullable ReaderRestriction newRestriction) {
+            return new Entry(version, publishTimeMillis, restriction, newRestriction, highestVersion);
+        }
+
+        Entry withHighestVersion(long newVersion) {
+            return new Entry(version, publishTimeMillis, restriction, observedRestriction, newVersion);
+        }
+
+        Stream<ReaderRestriction> streamRestrictions() {
+            return Stream.concat(Stream.of(restriction), Stream.ofNullable(observedRestriction));
+        }
+
+        boolean isRetired(SignedRecord record) {
+            return VersionTerms.of(record.getHeader()).signerMaxVersion() < highestVersion;
+        }
+
+        /** Returns whether {@code record}, which has {@code recordRestriction}, is the newest record itself. */
+        boolean isOfRecord(SignedRecord record, @Nullable ReaderRestriction recordRestriction) {
+            return record.getHeader().version() == version
+                    && recordRestriction != null
+                    && Arrays.equals(recordRestriction.ephemeralKey(), restriction.ephemeralKey());
+        }
+
+        private byte[] encode() {
+            ByteWriter writer = new ByteWriter().writeLong(version).writeLong(publishTimeMillis);
+            restriction.write(writer).writeLong(highestVersion);
+            return (observedRestriction == null ? writer : observedRestriction.write(writer)).toByteArray();
+        }
+
+        /** A row may end before {@code highestVersion} or {@code observedRestriction}. */
+        private static Entry decode(byte[] value) {
+            ByteReader reader = new ByteReader(value);
+            long version = reader.readLong();
+            long publishTimeMillis = reader.readLong();
+            ReaderRestriction restriction = ReaderRestriction.read(reader);
+            long highestVersion = reader.getRemaining() == 0 ? version : reader.readLong();
+            ReaderRestriction observedRestriction = reader.getRemaining() == 0 ? null : ReaderRestriction.read(reader);
+            return new Entry(version, publishTimeMillis, restriction, observedRestriction, highestVersion);
+        }
+    }
 
     private final Environment environment;
+    private final NetworkParameters parameters;
     private final byte[] indexKey;
     private final NavigableMap<byte[], Entry> entries = new TreeMap<>(Arrays::compare);
 
-    RestrictionMemory(Environment environment, byte[] routerSeed) {
+    RestrictionMemory(Environment environment, NetworkParameters parameters, byte[] routerSeed) {
+        this.parameters = parameters;
         this.environment = environment;
         indexKey = environment.crypto().deriveKey(routerSeed, "netdb restrictions");
         environment.storage().load(TABLE, this::loadEntry);
@@ -44,23 +115,40 @@ final class RestrictionMemory {
         return entries.get(computeIndex(address));
     }
 
-    /** {@code restriction} is that of {@code record}, or null if it is public. */
-    void saveRestriction(ServiceAddress address, SignedRecord record, @Nullable ReaderRestriction restriction) {
+    /** Returns whether {@code record} supersedes the newest record of {@code entry}, and is not of a retired key. */
+    boolean isNewer(SignedRecord record, Entry entry) {
+        // An entry has no expiry and no signer. With their upper bounds, fewer records count as newer.
+        VersionTerms terms = new VersionTerms(
+                entry.version(),
+                entry.publishTimeMillis(),
+                entry.publishTimeMillis() + parameters.serviceLifetimeMillis(),
+                RecordHeader.MAX_INTEGER);
+        return !entry.isRetired(record)
+                && parameters.isNewer(
+                        VersionTerms.of(record.getHeader()),
+                        terms,
+                        environment.clock().getWallTimeMillis());
+    }
+
+    /** {@code entry} is null if the service is public. */
+    void saveEntry(ServiceAddress address, @Nullable Entry entry) {
         byte[] index = computeIndex(address);
-        if (restriction == null) {
+        if (entry == null) {
             deleteEntry(index);
             return;
         }
-        if (entries.size() >= MAX_ENTRY_COUNT && !entries.containsKey(index)) {
+        byte[] value = entry.encode();
+        Entry previous = entries.get(index);
+        if (previous != null && Arrays.equals(previous.encode(), value)) {
+            return;
+        }
+        if (entries.size() >= MAX_ENTRY_COUNT && previous == null) {
             Comparator<Map.Entry<byte[], Entry>> order =
                     Map.Entry.comparingByValue(Comparator.comparingLong(Entry::publishTimeMillis));
             deleteEntry(Collections.min(entries.entrySet(), order).getKey());
         }
-        Entry entry = new Entry(record.getHeader().version(), record.getHeader().publishTimeMillis(), restriction);
         entries.put(index, entry);
-        ByteWriter writer = new ByteWriter().writeLong(entry.version()).writeLong(entry.publishTimeMillis());
-        // No publish waits for this write: if a crash loses it, the replicas have the record.
-        environment.storage().put(TABLE, index, restriction.write(writer).toByteArray(), Storage.WriteCallback.NONE);
+        environment.storage().put(TABLE, index, value, Storage.WriteCallback.NONE);
     }
 
     private void deleteEntry(byte[] index) {
@@ -71,8 +159,7 @@ final class RestrictionMemory {
 
     private void loadEntry(byte[] key, byte[] value) {
         try {
-            ByteReader reader = new ByteReader(value);
-            entries.put(key, new Entry(reader.readLong(), reader.readLong(), ReaderRestriction.read(reader)));
+            entries.put(key, Entry.decode(value));
         } catch (MalformedMessageException exception) {
             // A damaged row must not keep the router from starting.
             environment.storage().delete(TABLE, key);

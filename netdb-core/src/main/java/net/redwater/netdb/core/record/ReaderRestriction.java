@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * cannot list them.
  *
  * @param ephemeralKey the record's, which makes its tags unlike those of any other record
- * @param hostTags one per slot, or none if the record's envelope is of the unbound format, whose readers are unknown
+ * @param hostTags one per slot, or none if the record's envelope is of the unbound format, whose readers are unknown. No client
+ *     then counts as a reader
  */
 public record ReaderRestriction(byte[] ephemeralKey, List<Long> hostTags) {
     /** Returns null if everyone with the address can read {@code record}. Throws {@link MalformedMessageException}. */
@@ -31,14 +32,17 @@ public record ReaderRestriction(byte[] ephemeralKey, List<Long> hostTags) {
 
     /** Returns whether a record for {@code clients}, or for everyone if null, would have a reader that this one lacks. */
     public boolean isWidenedBy(CryptoSuite crypto, ServiceIdentity service, @Nullable List<ClientPublicKey> clients) {
-        if (clients == null) {
-            return true;
-        }
+        return clients == null || !hostTags.containsAll(withReaders(crypto, service, clients).hostTags);
+    }
+
+    /** Returns a restriction with this one's ephemeral key, whose readers are exactly {@code clients}. */
+    public ReaderRestriction withReaders(CryptoSuite crypto, ServiceIdentity service, List<ClientPublicKey> clients) {
         byte[] tagKey = service.deriveHostTagKey(crypto);
-        return !hostTags.isEmpty()
-                && !clients.stream()
+        return new ReaderRestriction(
+                ephemeralKey,
+                clients.stream()
                         .map(client ->
                                 ClientEnvelope.computeHostTag(crypto, tagKey, ephemeralKey, client.toByteArray()))
-                        .allMatch(hostTags::contains);
+                        .toList());
     }
 }

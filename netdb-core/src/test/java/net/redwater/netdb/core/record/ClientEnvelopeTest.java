@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Who can open a restricted record, and who can recognize its clients. */
 @SuppressWarnings("NullAway")
-class ClientEnvelopeTest {
+public class ClientEnvelopeTest {
     /** A delegated key of the service "stored", as commit 153d6e8 wrote it. */
     private static final String STORED_KEY = """
             ouDdO7pDKPduL9rc7Idv3PWTu/YdPxAyRA5/RtmYIInMMdFNu/9vV/+DicgYoKNu1dElki4r87wnMqb8R8iErM+P4avsHhsR7gKI
@@ -22,7 +22,7 @@ class ClientEnvelopeTest {
             """;
 
     /** Its record for client 0, in the unbound envelope. */
-    private static final String STORED_RECORD = """
+    public static final String STORED_RECORD = """
             AgAAAAAAAAAHAswx0U27/29X/4OJyBigo27V0SWSLivzvCcypvxHyISsAA1nUfgAAAAAAAGi3MGGAAAAAaLcy5ggILmJp3zTBHtn
             ib6J48NufpZlVzeDMBoyVhuwehGxJh5jqM/pyU3Zsj1zi6w/EVrOQD7IAtz4WzenOkUysVCtZGs6j8BrO+FAUzc4c8pbgoRueCU9
             vHD1xrysp/H0b/eMRGy/5QQFyN/PHZmmjBXzjej1YyW2qR911+DQquJNQqucVXgRVGz/AaaisKmtPxZlWclvtlOP+iG9Z2/E/dCi
@@ -105,7 +105,7 @@ class ClientEnvelopeTest {
         assertThat(BodyCodec.decode(crypto, createTarget(service, 0), signFor(key, 0)))
                 .isEqualTo(body);
         ReaderRestriction restriction = ReaderRestriction.find(crypto, service.address(), record);
-        assertThat(restriction.isWidenedBy(crypto, key, listClients(0))).isFalse();
+        assertThat(restriction.isWidenedBy(crypto, key, listClients(0))).isTrue();
         assertThat(restriction.isWidenedBy(crypto, key, null)).isTrue();
     }
 

@@ -98,6 +98,32 @@ class ReaderRestrictionTest {
     }
 
     @Test
+    void failedWideningLeavesTheRestriction() {
+        assertPublished(firstHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
+        assertThat(network.awaitResult(firstHost.getPublisher(master)::withdraw))
+                .isInstanceOf(OperationResult.Saved.class);
+        droppingStores = true;
+        assertThat(firstHost.publish(master, publicRecord)).isInstanceOf(OperationResult.Unavailable.class);
+        droppingStores = false;
+
+        assertThat(publish(firstHost, master, publicRecord)).isEqualTo(WIDENED);
+    }
+
+    @Test
+    void removalByALowerVersionAfterALapseOutlastsARestart() {
+        assertPublished(firstHost, delegate(), restrictTo(0, 1), ReaderPolicy.KEEP_RESTRICTION);
+        network.advanceTime(2 * LIFETIME_MILLIS);
+        assertPublished(secondHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
+        assertThat(publish(firstHost, master, restrictTo(0, 1))).isEqualTo(WIDENED);
+        network.advanceTime(2 * LIFETIME_MILLIS);
+        firstHost.crash();
+        firstHost.start();
+        network.runUntilHealthy();
+
+        assertThat(publish(firstHost, master, restrictTo(0, 1))).isEqualTo(WIDENED);
+    }
+
+    @Test
     void routerThatNeverSawTheRecordLearnsTheRestrictionAfterItsExpiry() {
         assertPublished(firstHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
         network.advanceTime(LIFETIME_MILLIS + 30_000);
