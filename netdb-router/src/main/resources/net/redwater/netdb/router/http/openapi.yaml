@@ -83,6 +83,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/ForeignHost" }
         "413": { $ref: "#/components/responses/BodyTooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
   /v1/services:
     post:
       operationId: registerService
@@ -176,6 +177,7 @@ paths:
         "400": { $ref: "#/components/responses/BadInput" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/ForeignHost" }
+        "429": { $ref: "#/components/responses/Busy" }
   /v1/options:
     get:
       operationId: getOptions
