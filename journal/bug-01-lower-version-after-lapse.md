@@ -18,10 +18,11 @@ tally, the version memory and the proxies, and the copies differed.
 - A master key's version inside a delegation's range no longer retires that delegation's lower versions for good.
 - A reader that refuses a live record only because of an expired version answers `UNAVAILABLE`.
 - A refused record still retires the delegations before its own, so a retired key's dates cannot hide its retirement.
+- Both history checkers apply the rule. They had taken a key for dead once any higher version had expired, so they could not see this bug.
 
 **Tests.** In `DelegationTest`: `readerOfAnExpiredVersionFindsTheLowerOneThatResumesTheService`,
 `obsoleteVersionOfReturningReplicasNeitherHidesNorReplacesItsOwnDelegationsRecord` and `readerDoesNotDenyALiveRecordBelowAnExpiredVersion`.
-`VersionMemoryTest` has the boundaries and the retired keys.
+`VersionMemoryTest` has the boundaries and the retired keys. `ResumedVersionCheckTest` and `test_promises.py` cover the checkers.
 
 **Cost.** No change of a format or a message. A floodfill of an earlier release still has the bug. `version` can fall after a lapse, which
 `openapi.yaml` now says. Speed was not measured.

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from typing import Iterator
 
 from history import GROUP_SIZE, History, Operation, Placement, Snapshot
@@ -20,6 +20,7 @@ from preconditions import (
     is_confined_to_partition,
     is_lookup_covered,
 )
+from versions import find_newest, is_at_least, is_resumed_after
 
 LOOKUP_DEADLINE_SECONDS = 10
 REPLACEMENT_DEADLINE_SECONDS = 60
@@ -52,11 +53,7 @@ def find_live_save(
     saves: list[Operation], saved_before: float, live_at: float
 ) -> Operation | None:
     """Returns the newest save before `saved_before`, unless expired at `live_at`."""
-    newest = max(
-        (save for save in saves if save.end_time <= saved_before),
-        key=lambda save: save.version,
-        default=None,
-    )
+    newest = find_newest([save for save in saves if save.end_time <= saved_before])
     return newest if newest and live_at < newest.expiry_time else None
 
 
@@ -66,9 +63,13 @@ def is_withdrawn(history: History, lookup: Operation, save: Operation) -> bool:
         publish.is_withdrawal
         and publish.key == lookup.key
         and publish.start_time <= lookup.end_time
-        and publish.version >= save.version
+        and is_at_least(history, publish.version, save)
         for publish in history.publishes
     )
+
+
+def index_publishes_by_content(history: History) -> dict[tuple[str, str], Operation]:
+    return {(publish.key, publish.content): publish for publish in history.publishes}
 
 
 def list_owner_saves(history: History) -> dict[str, list[Operation]]:
@@ -200,17 +201,18 @@ def check_router_recovers(history: History) -> Iterator[Verdict]:
 
 
 def check_versions_increase(history: History) -> Iterator[Verdict]:
-    """R1: a later save has a higher version, also after the publisher lost its disk."""
+    """R1: a later save is newer, also after the publisher lost its disk."""
     for saves in list_owner_saves(history).values():
         for earlier, later in pairwise(saves):
-            yield Verdict(earlier.version < later.version, (earlier, later))
+            yield Verdict(
+                earlier.version < later.version or is_resumed_after(later, earlier),
+                (earlier, later),
+            )
 
 
 def check_record_is_valid(history: History) -> Iterator[Verdict]:
     """Promise 2: a result or `last_known` was published, and had not expired."""
-    publishes = {
-        (publish.key, publish.content): publish for publish in history.publishes
-    }
+    publishes = index_publishes_by_content(history)
     for lookup in history.lookups:
         if lookup.status != "FOUND" and not lookup.version:
             continue
@@ -247,18 +249,29 @@ def check_retired_key_is_ignored(history: History) -> Iterator[Verdict]:
 
 def check_reads_are_monotonic(history: History) -> Iterator[Verdict]:
     """Promise 2: no reader gets an older version than it has already accepted."""
+    publishes = index_publishes_by_content(history)
     lookups_by_reader_and_key = defaultdict(list)
     for lookup in history.lookups + history.router_lookups:
         if lookup.version:
             lookups_by_reader_and_key[lookup.router, lookup.key].append(lookup)
+
+    def is_acceptable(lookup: Operation, seen: Operation | None) -> bool:
+        if seen is None or lookup.version >= seen.version:
+            return True
+        publish = publishes.get((lookup.key, lookup.content))
+        return publish is not None and is_resumed_after(publish, seen)
+
     for lookups in lookups_by_reader_and_key.values():
         lookups.sort(key=lambda lookup: lookup.end_time)
         end_times = [lookup.end_time for lookup in lookups]
-        accepted = (each.version if each.status == "FOUND" else 0 for each in lookups)
-        maxima = list(accumulate(accepted, max, initial=0))
+        newest_lookups: list[Operation | None] = [None]
         for lookup in lookups:
-            seen_version = maxima[bisect_left(end_times, lookup.start_time)]
-            yield Verdict(lookup.version >= seen_version, (lookup, seen_version))
+            seen = newest_lookups[-1]
+            is_accepted = lookup.status == "FOUND" and is_acceptable(lookup, seen)
+            newest_lookups.append(lookup if is_accepted else seen)
+        for lookup in lookups:
+            seen = newest_lookups[bisect_left(end_times, lookup.start_time)]
+            yield Verdict(is_acceptable(lookup, seen), (lookup, seen))
 
 
 def check_version_is_replaced(history: History) -> Iterator[Verdict]:
@@ -274,7 +287,7 @@ def check_version_is_replaced(history: History) -> Iterator[Verdict]:
             if (store := snapshot.stores[router]) is not None:
                 version = store.get(placement.routing_key, 0)
                 yield Verdict(
-                    version >= save.version,
+                    is_at_least(history, version, save),
                     (snapshot.start_time, router, version, save),
                 )
 
@@ -289,7 +302,7 @@ def check_quorum_holds_save(history: History) -> Iterator[Verdict]:
             for router in placement.ranking
             if router in replaced
             or (store := snapshot.stores[router]) is None
-            or store.get(placement.routing_key, 0) >= save.version
+            or is_at_least(history, store.get(placement.routing_key, 0), save)
         }
         if unlisted:
             # The publisher's table is unknown, so successors count too.
@@ -303,8 +316,8 @@ def check_quorum_holds_save(history: History) -> Iterator[Verdict]:
 
 def check_store_retains_record(history: History) -> Iterator[Verdict]:
     """Promise 4: a store keeps a saved version, or a newer one, until it expires."""
-    expiry_times = {
-        (placement.routing_key, publish.version): publish.expiry_time
+    publishes = {
+        (placement.routing_key, publish.version): publish
         for publish in history.publishes
         for placement in history.placements[publish.key]
     }
@@ -320,9 +333,10 @@ def check_store_retains_record(history: History) -> Iterator[Verdict]:
             ):
                 continue
             for key, version in previous_store.items():
-                if snapshot.end_time < expiry_times.get((key, version), 0):
+                publish = publishes.get((key, version))
+                if publish and snapshot.end_time < publish.expiry_time:
                     yield Verdict(
-                        store.get(key, 0) >= version,
+                        is_at_least(history, store.get(key, 0), publish),
                         (snapshot.start_time, router, key, version, store.get(key)),
                     )
 

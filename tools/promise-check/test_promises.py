@@ -89,6 +89,39 @@ class PromisesTest(unittest.TestCase):
         ]
         self.assert_failed_checks(promises.check_reads_are_monotonic)
 
+    def resume_below_delegated_version(self) -> None:
+        self.history.publishes[0] = Operation(
+            8, "key", -200, -199, "SAVED", 2**50, -110, "first"
+        )
+        self.history.placements["key"][0] = replace(
+            self.history.placements["key"][0], start_time=-200
+        )
+        self.history.lookups.append(
+            Operation(9, "key", -190, -189, "FOUND", 2**50, -110, "first")
+        )
+
+    def test_lower_version_resumes_after_an_expired_delegated_one(self) -> None:
+        self.resume_below_delegated_version()
+        self.assert_failed_checks()
+        self.history.publishes[1].uses_retired_key = True
+        self.assert_failed_checks(promises.check_reads_are_monotonic)
+
+    def test_denial_of_resumed_record_fails(self) -> None:
+        self.resume_below_delegated_version()
+        self.history.lookups[0] = Operation(9, "key", 10, 11, "NOT_FOUND")
+        self.assert_failed_checks(
+            promises.check_saved_is_found, promises.check_answer_is_current
+        )
+
+    def test_return_to_expired_version_fails(self) -> None:
+        self.resume_below_delegated_version()
+        self.history.snapshots.append(Snapshot(80, 80, [{"key": 2**50}] * 8))
+        self.assert_failed_checks(
+            promises.check_version_is_replaced,
+            promises.check_quorum_holds_save,
+            promises.check_store_retains_record,
+        )
+
     def test_stale_replica_fails(self) -> None:
         self.history.snapshots = [create_snapshot(70, 7)]
         self.assert_failed_checks(promises.check_version_is_replaced)

@@ -58,7 +58,7 @@ final class AnswerChecker {
             return;
         }
         report.incrementCount(CheckCount.ANSWERS);
-        if (operation.version() >= save.version()) {
+        if (!key.isOlder(operation.version(), save.version())) {
             return;
         }
         if (operation.outcome() != Outcome.REJECTED && isSaveLost(operation, save, key)) {

@@ -363,6 +363,6 @@ final class GroundTruth {
     }
 
     private KeyHistory createKeyHistory(KeyId key) {
-        return new KeyHistory(key, keySpace, floodfills, seniors);
+        return new KeyHistory(key, keySpace, floodfills, seniors, clockBounds);
     }
 }

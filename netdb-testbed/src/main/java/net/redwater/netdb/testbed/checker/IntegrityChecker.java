@@ -85,7 +85,7 @@ final class IntegrityChecker {
         }
         Operation previous = newestAnswers.get(lookup.key());
         if (previous != null
-                && lookup.version() < previous.version()
+                && key.isOlder(lookup.version(), previous.version())
                 && !reader.losesDisk(previous.endMicros(), lookup.endMicros())) {
             return "rollback from version " + previous.version() + ", accepted at "
                     + findings.formatTime(previous.endMicros()) + ",";

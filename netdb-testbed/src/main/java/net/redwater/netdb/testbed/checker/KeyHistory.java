@@ -9,6 +9,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.VersionTerms;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
@@ -20,13 +23,15 @@ final class KeyHistory {
     private final KeySpace keySpace;
     private final FloodfillTrie floodfills;
     private final FloodfillTrie seniors;
+    private final ClockBounds clocks;
 
     /** A publisher that has lost its disk can sign a version twice, since a delegation's clock version lasts seconds. */
     private final NavigableMap<Long, List<Operation>> publishesByVersion = new TreeMap<>(Comparator.reverseOrder());
 
     private final Map<Long, ReplicaSet> replicasByEpoch = new TreeMap<>();
 
-    KeyHistory(KeyId key, KeySpace keySpace, FloodfillTrie floodfills, FloodfillTrie seniors) {
+    KeyHistory(KeyId key, KeySpace keySpace, FloodfillTrie floodfills, FloodfillTrie seniors, ClockBounds clocks) {
+        this.clocks = clocks;
         this.seniors = seniors;
         this.key = key;
         this.keySpace = keySpace;
@@ -51,13 +56,47 @@ final class KeyHistory {
                 .orElse(null);
     }
 
+    /** Returns whether the record of {@code otherVersion} supersedes that of {@code version}, which is 0 for no record (R1, R2). */
+    boolean isOlder(long version, long otherVersion) {
+        return version < otherVersion
+                ? getPublishes(otherVersion).stream().noneMatch(higher -> isResumedBy(version, higher))
+                : version > otherVersion
+                        && !getPublishes(version).isEmpty()
+                        && getPublishes(version).stream().allMatch(higher -> isResumedBy(otherVersion, higher));
+    }
+
+    private boolean isResumedBy(long version, Operation earlier) {
+        return getPublishes(version).stream().anyMatch(later -> isResumedAfter(later, earlier));
+    }
+
+    /** Applies the routers' rule in true time, so that no wrong clock excuses a lower version. No master key signs in a range here. */
+    private boolean isResumedAfter(Operation later, Operation earlier) {
+        return toTerms(later)
+                .isResumedAfter(
+                        toTerms(earlier),
+                        later.endMicros() / 1000,
+                        clocks.maxErrorMillis() - clocks.usualErrorMillis());
+    }
+
+    private VersionTerms toTerms(Operation publish) {
+        long version = publish.version();
+        return new VersionTerms(
+                version,
+                publish.endMicros() / 1000,
+                Math.max(publish.expiresAtMillis(), publish.startMicros() / 1000 + clocks.serviceLifetimeMillis()),
+                Delegation.isDelegatedVersion(version) ? Delegation.getRangeEnd(version) : RecordHeader.MAX_INTEGER);
+    }
+
     /** Returns the publish of the highest version below {@code version}. */
     @Nullable
     Operation findPreviousPublish(long version) {
-        return findNewest(publish -> publish.version() < version);
+        return streamPublishes()
+                .filter(publish -> publish.version() < version)
+                .findFirst()
+                .orElse(null);
     }
 
-    /** Returns the publish of the highest version that was saved before {@code timeMicros}. */
+    /** Returns the newest publish that was saved before {@code timeMicros}. */
     @Nullable
     Operation findNewestSave(long timeMicros) {
         return findNewestSave(timeMicros, save -> true);
@@ -95,7 +134,6 @@ final class KeyHistory {
      */
     @Nullable
     Operation retainIfLive(@Nullable Operation save, Operation lookup, GroundTruth truth) {
-        ClockBounds clocks = truth.getClockBounds();
         long cutoffMillis =
                 !lookup.isFound() && lookup.outcome() != Outcome.REJECTED && truth.sharesMajorityClockError(lookup)
                         ? Math.max(clocks.getExpiryCutoffMillis(lookup), lookup.getEndWallTimeMillis())
@@ -107,6 +145,7 @@ final class KeyHistory {
                 && publishesByVersion.headMap(save.version()).values().stream()
                         .flatMap(List::stream)
                         .anyMatch(newer -> newer.startMicros() <= lookup.endMicros()
+                                && !isResumedAfter(save, newer)
                                 && (clocks.getExpiryMillis(newer) <= cutoffMillis
                                         || (newer.outcome().isFailure()
                                                 && truth.spansClockCorrection(newer)
@@ -179,13 +218,17 @@ final class KeyHistory {
     }
 
     private @Nullable Operation findNewest(Predicate<Operation> predicate) {
+        Operation newest = null;
         for (List<Operation> publishes : publishesByVersion.values()) {
             for (Operation publish : publishes) {
-                if (predicate.test(publish)) {
-                    return publish;
+                if ((newest == null || isResumedAfter(publish, newest)) && predicate.test(publish)) {
+                    newest = publish;
+                    if (!Delegation.isDelegatedVersion(newest.version())) {
+                        return newest;
+                    }
                 }
             }
         }
-        return null;
+        return newest;
     }
 }

@@ -16,7 +16,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
     private static final long CONVERGENCE_MICROS = 60_000_000;
     private static final int MIN_FRESH_VOTE_COUNT = 3;
 
-    private record Acknowledgment(Neighborhood neighborhood, Operation publish, long timeMicros) {}
+    private record Acknowledgment(KeyHistory key, Neighborhood neighborhood, Operation publish, long timeMicros) {}
 
     private final GroundTruth truth;
     private final RouterTimeline replica;
@@ -49,9 +49,10 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         }
         Acknowledgment previous = acknowledgmentsByPosition.get(position);
         if (previous == null
-                || version >= previous.publish().version()
+                || !entry.key().isOlder(version, previous.publish().version())
                 || !replica.isTrustworthy(previous.timeMicros(), timeMicros)) {
-            acknowledgmentsByPosition.put(position, new Acknowledgment(entry.neighborhood(), publish, timeMicros));
+            acknowledgmentsByPosition.put(
+                    position, new Acknowledgment(entry.key(), entry.neighborhood(), publish, timeMicros));
         }
     }
 
@@ -81,7 +82,9 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
 
     private void checkDurability(Acknowledgment acknowledgment, HeldVersion held) {
         report.incrementCount(CheckCount.PROMISE_4_ACKNOWLEDGEMENTS);
-        if (held.version() < acknowledgment.publish().version()) {
+        if (acknowledgment
+                .key()
+                .isOlder(held.version(), acknowledgment.publish().version())) {
             String problem = "loss of the record acknowledged at " + findings.formatTime(acknowledgment.timeMicros());
             findings.addSnapshot(FindingKind.PROMISE_4, problem, held, acknowledgment.publish());
         }
@@ -99,7 +102,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
             return;
         }
         report.incrementCount(CheckCount.PROMISE_3_REPLICAS);
-        if (held.version() < save.version()) {
+        if (key.isOlder(held.version(), save.version())) {
             findings.addSnapshot(FindingKind.PROMISE_3, "no replacement within 60 s", held, save);
         }
     }
