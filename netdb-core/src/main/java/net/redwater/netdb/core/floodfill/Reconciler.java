@@ -335,10 +335,13 @@ final class Reconciler {
                 records.put(version.routingKey(), new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis));
             } catch (InvalidRecordException exception) {
                 RejectionReason reason = exception.getReason();
-                if (reason != RejectionReason.FUTURE_DATED && reason != RejectionReason.LIFETIME_TOO_LONG) {
+                if (reason != RejectionReason.FUTURE_DATED
+                        && reason != RejectionReason.LIFETIME_TOO_LONG
+                        && reason != RejectionReason.WRONG_KEY) {
                     throw exception;
                 }
-                // An honest peer may have admitted it with another clock or an earlier network file.
+                // An honest peer may have admitted it with another clock or an earlier network file, or have a damaged
+                // routing key.
                 skipKey(version.routingKey());
             }
         }

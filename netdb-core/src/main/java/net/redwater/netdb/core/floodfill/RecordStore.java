@@ -84,7 +84,7 @@ final class RecordStore {
         commitListeners.add(listener);
     }
 
-    /** Returns whether the start found a row that does not parse. The first sweep deletes such rows. */
+    /** Returns whether the start found a row that does not parse or verify. The first sweep deletes such rows. */
     boolean hasDamagedRows() {
         return !damagedKeys.isEmpty();
     }
@@ -132,15 +132,10 @@ final class RecordStore {
         return entriesByPublishTime.tailSet(new Entry(version, 0, wallTimeMillis, 0, 0));
     }
 
-    /** Skips records without a valid signature, because the time of a corrupt row may be far in the future. */
     OptionalLong findLatestPublishTimeMillis() {
-        for (Entry entry : entriesByPublishTime.descendingSet()) {
-            SignedRecord record = findRecord(entry.version.routingKey());
-            if (record != null && record.hasValidSignature(environment.crypto())) {
-                return OptionalLong.of(entry.publishTimeMillis);
-            }
-        }
-        return OptionalLong.empty();
+        return entriesByPublishTime.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(entriesByPublishTime.last().publishTimeMillis);
     }
 
     /** Returns whether {@code stamp} is newer than both the durable version and any that is being written. */
@@ -251,10 +246,12 @@ final class RecordStore {
 
     private void loadRecord(byte[] key, byte[] value) {
         try {
-            addDurableRecord(
-                    RoutingKey.read(new ByteReader(key)),
-                    SignedRecord.decode(environment.crypto(), value),
-                    Long.MAX_VALUE);
+            SignedRecord record = SignedRecord.decode(environment.crypto(), value);
+            if (record.isIntact(environment.crypto())) {
+                addDurableRecord(RoutingKey.read(new ByteReader(key)), record, Long.MAX_VALUE);
+            } else {
+                damagedKeys.add(key);
+            }
         } catch (MalformedMessageException exception) {
             damagedKeys.add(key);
         }

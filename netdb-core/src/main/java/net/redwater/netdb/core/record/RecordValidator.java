@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.record;
 
-import java.util.Arrays;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -43,9 +42,7 @@ public final class RecordValidator {
         require(
                 header.expiresAtMillis() - header.publishTimeMillis() <= parameters.getLifetimeMillis(header.type()),
                 RejectionReason.LIFETIME_TOO_LONG);
-        require(
-                Arrays.equals(crypto.hash(record.getBody()), header.bodyHash()) && record.hasValidSignature(crypto),
-                RejectionReason.FORGED);
+        require(record.isIntact(crypto), RejectionReason.FORGED);
         Delegation delegation = header.delegation();
         if (delegation != null) {
             validateDelegation(header, delegation);

@@ -92,7 +92,12 @@ public final class SignedRecord {
         return bytes.length == getBodyOffset();
     }
 
-    public boolean hasValidSignature(CryptoSuite crypto) {
+    /** Returns whether the body has the header's hash, and the header has the signature of the key that it names. */
+    public boolean isIntact(CryptoSuite crypto) {
+        return Arrays.equals(crypto.hash(getBody()), header.bodyHash()) && hasValidSignature(crypto);
+    }
+
+    private boolean hasValidSignature(CryptoSuite crypto) {
         Delegation delegation = header.delegation();
         return crypto.verify(
                 delegation == null ? header.publicKey() : delegation.signingKey(),

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.TableState;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
@@ -19,6 +20,7 @@ import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FloodfillTest {
     private final DirectoryFixture fixture = new DirectoryFixture(12);
@@ -363,9 +365,39 @@ class FloodfillTest {
 
     @Test
     void damagedRecordCountsAsALostDisk() {
+        assertRowIsRepaired(new byte[1]);
+    }
+
+    /** The offsets are in the version, the signature and the body. */
+    @ParameterizedTest
+    @ValueSource(ints = {43, RecordHeader.BYTES, SignedRecord.OVERHEAD_BYTES})
+    void recordWithAFlippedBitCountsAsALostDisk(int offset) {
+        byte[] damagedValue = record.getBytes().clone();
+        damagedValue[offset] ^= 1;
+        assertRowIsRepaired(damagedValue);
+    }
+
+    @Test
+    void rowWithADamagedRoutingKeyBlocksNoCatchUpOfOtherKeys() {
         store(record);
         fixture.advanceTime(200);
-        floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS).replaceAll((key, value) -> new byte[1]);
+        byte[] damagedKey = fixture.routingKey.toByteArray();
+        damagedKey[RoutingKey.BYTES - 1] ^= 1;
+        damagedKey[Long.BYTES - 1] ^= 1;
+        for (DirectoryFixture.Router peer : listPeers()) {
+            peer.host.getStorage().getDurableEntries(Storage.Table.RECORDS).put(damagedKey, record.getBytes());
+            peer.restart();
+        }
+        floodfill.restart();
+
+        fixture.advanceTime(60_000);
+        assertAnswer(floodfill, record.getStamp());
+    }
+
+    private void assertRowIsRepaired(byte[] damagedValue) {
+        store(record);
+        fixture.advanceTime(200);
+        floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS).replaceAll((key, value) -> damagedValue);
         floodfill.restart();
         fixture.advanceTime(2000);
         assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
