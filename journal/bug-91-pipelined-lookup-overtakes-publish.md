@@ -18,6 +18,9 @@ version, or by the withdrawn record.
 
 **Cause.** `ConnectionHandler.channelRead0` dispatches each request at once, whatever its method. Only the responses are ordered.
 
-**Test.** `PipelinedRequestTest.lookupStartsAfterThePrecedingPublish`, marked `@KnownIssue`.
+**Test.** `PipelinedRequestTest.lookupStartsAfterThePrecedingPublish`.
 
-**Fix.** None yet.
+**Fix.** A request other than `GET` or `HEAD` starts once the earlier responses of its connection are written, and later requests wait for its own. The
+script then missed 0 of 15 saves.
+
+**Cost.** Pipelined publishes of one connection run one after another. One that is still waiting when the connection closes is not executed.

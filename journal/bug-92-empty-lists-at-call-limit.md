@@ -22,7 +22,9 @@ error with the status `UNAVAILABLE`. `ApiClient.requireAccepted` checks only for
 without entries. From the code, `netdb replicas` has the same mistake, and `OverlayRoutes.encodeChange` can replace the result of an
 option change with 500.
 
-**Test.** `ListCommandFailureTest.failedQueryIsNoEmptyList`, which gets the same error document from a closed router, marked
-`@KnownIssue`.
+**Test.** `ListCommandFailureTest.failedQueryIsNoEmptyList`, which gets the same error document from a closed router.
 
-**Fix.** None yet.
+**Fix.** Queries have a limit of their own, twice that of other calls (`CallDispatcherTest`), and a command that reads an error document fails with exit code 3. In the
+script both lists were then complete, and no response was 500.
+
+**Cost.** None.

@@ -21,6 +21,8 @@ first `register` fails with `NullPointerException`. `unregister` then finds no r
 `Publisher.Publish.startOperation`: no callback runs, so `Republisher` schedules nothing. `ServiceRegistry.putRegistration` acquires
 the service before `RegistrationStore.put` throws, and nothing releases it.
 
-**Test.** `PublishCallIsolationTest.nullGatewayDoesNotBlockALaterRegistration`, marked `@KnownIssue`.
+**Test.** `PublishCallIsolationTest.nullGatewayDoesNotBlockALaterRegistration`.
 
-**Fix.** None yet.
+**Fix.** The constructor of `EntryPoint` refuses a null gateway, on the caller's thread.
+
+**Cost.** None.

@@ -19,6 +19,8 @@ HTTP/1.0 body has chunk sizes between the documents; its first line, `107`, pars
 **Cause.** `RouteTable.findRoute` maps `HEAD` to `GET`. `StreamingResponse.writeTo` knows neither the method nor the version: it always
 subscribes until the connection closes, and always uses chunks.
 
-**Test.** `PipelinedRequestTest.headOfAStreamLeavesNoSubscription` and `streamForHttp10IsNotChunked`, marked `@KnownIssue`.
+**Test.** `PipelinedRequestTest.headOfAStreamLeavesNoSubscription` and `streamForHttp10IsNotChunked`.
 
-**Fix.** None yet.
+**Fix.** `StreamingResponse.adaptToRequest`: `HEAD` starts no stream, and HTTP/1.0 gets no chunks. A change that is pipelined behind a stream is no longer executed (bug 91).
+
+**Cost.** None.

@@ -12,7 +12,6 @@ import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.RouterConfig;
 import net.redwater.netdb.router.http.HttpApiServer;
 import net.redwater.netdb.router.runtime.LoopbackPorts;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +22,6 @@ final class ListCommandFailureTest {
     /** A closed router fails a query in the same way as one at its limit on calls. */
     @ParameterizedTest
     @ValueSource(strings = {"service", "options"})
-    @KnownIssue(bug = "92", failure = "exitCode=0, stdout=No ")
     void failedQueryIsNoEmptyList(String command, @TempDir Path directory) throws IOException {
         DataDirectory dataDirectory = new DataDirectory(directory);
         dataDirectory.createMissingSecrets();

@@ -60,7 +60,6 @@ class PublishCallIsolationTest {
     }
 
     @Test
-    @KnownIssue(bug = "95", failure = "registered services")
     void nullGatewayDoesNotBlockALaterRegistration() throws IOException {
         ServiceIdentity service = ServiceKeyFile.create(directory.resolve("service.key"));
         assertThatThrownBy(() ->

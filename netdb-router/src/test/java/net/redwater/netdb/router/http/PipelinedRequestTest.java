@@ -16,7 +16,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import net.redwater.netdb.router.config.EndpointText;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,7 +64,6 @@ final class PipelinedRequestTest {
     }
 
     @Test
-    @KnownIssue(bug = "91", failure = "old version")
     void lookupStartsAfterThePrecedingPublish() throws Exception {
         try (Socket socket =
                 openConnection("POST /record HTTP/1.1" + HEADERS + "GET /record HTTP/1.1" + CLOSING_HEADERS)) {
@@ -79,7 +77,6 @@ final class PipelinedRequestTest {
     }
 
     @Test
-    @KnownIssue(bug = "98", failure = "subscriptions after HEAD")
     void headOfAStreamLeavesNoSubscription() throws IOException {
         try (Socket socket = openConnection("HEAD /stream HTTP/1.1" + HEADERS)) {
             assertThat(readHeaders(socket)).startsWith("HTTP/1.");
@@ -91,7 +88,6 @@ final class PipelinedRequestTest {
     }
 
     @Test
-    @KnownIssue(bug = "98", failure = "chunked")
     void streamForHttp10IsNotChunked() throws IOException {
         try (Socket socket = openConnection("GET /stream HTTP/1.0" + HEADERS)) {
             assertThat(readHeaders(socket)).startsWith("HTTP/1.").doesNotContain("chunked");
