@@ -1,0 +1,29 @@
+# Bug 82: publishes fail while a few relays reach no floodfill
+
+**Found by** a model tester, on router processes at 0f8ccf8b.
+
+**Promise.** A connected router's publishes succeed while under a third of each group are faulty
+([availability](../docs/guarantees.md#availability)). Here no floodfill is faulty.
+
+**Steps.**
+
+1. Start 10 floodfills and 12 public relays with the default lifetimes, and wait 20 s after all are healthy.
+2. On one relay, publish each of 8 services every 4 s with `POST /v1/records`.
+3. Choose 5 other relays that are not its first hops. Drop all datagrams between them and the floodfills, for 100 s.
+
+| Run | Publishes `UNAVAILABLE`, "too few replicas answered" | Failed lookups |
+|---|---|---|
+| As above | 5 of 191 | 0 of 400 |
+| 4 services, any 5 other relays, 45 s | 2 of 40 | 0 of 180 |
+| The same with 10 relays | 8 of 33 | 0 of 164 |
+| Control: the 5 relays reach no router at all | 0 of 200 | 0 of 400 |
+
+**Cause,** from reading. Such a last relay returns an empty response, so its tunnel stays healthy, and `ManagedPool.demoteTunnel` only
+changes the order. A `PoolKind.SERVICE` pool has at most 2 tunnels, which live for 9.6 to 14.4 s, longer than a call's 9.3 s. If both end at
+such relays, every attempt of the call uses them. The relay neither refuses builds nor says that it is isolated.
+
+A client's 4 tunnels live for 10 minutes, so by the same code its lookups fail for that long if all 4 end at such relays. That was not seen.
+
+**Test.** `DisconnectedLastRelayTest`, a known issue.
+
+**Fix.** None yet.
