@@ -15,7 +15,6 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,7 +44,6 @@ class PublishCallIsolationTest {
     }
 
     @Test
-    @KnownIssue(bug = "94", failure = "the publication was closed")
     void retiredKeyDoesNotCancelThePublishOfTheCurrentKey() throws IOException {
         ServiceIdentity master = ServiceKeyFile.create(directory.resolve("master.key"));
         Instant now = Instant.now();

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 /** The order of one connection's requests and the framing of its streams, on a server that has only test routes. */
 @Timeout(120)
 final class PipelinedRequestTest {
-    private static final String HEADERS = "\r\nHost: localhost\r\n\r\n";
+    private static final String HEADERS = "\r\nHost: localhost\r\nAuthorization: Bearer 0123456789abcdef\r\n\r\n";
     private static final String CLOSING_HEADERS = "\r\nConnection: close" + HEADERS;
 
     private final CountDownLatch publishStarted = new CountDownLatch(1);

@@ -62,7 +62,11 @@ class HostConditionsTest {
                 DatagramSocket client =
                         new DatagramSocket(EndpointText.parse("127.0.0.1:0").toSocketAddress())) {
             UdpSocket server = loops.getLoop(0).bind(EndpointText.parse("0.0.0.0:0"));
-            server.setReceiver(server::send);
+            // The loop installs the socket's handler in an earlier task, and drops what arrives before that.
+            CompletableFuture.runAsync(
+                            () -> server.setReceiver(server::send),
+                            loops.getLoop(0).createScheduler())
+                    .join();
             InetSocketAddress advertised = EndpointText.parse(
                             "127.0.0.2:" + server.getLocalEndpoint().port())
                     .toSocketAddress();

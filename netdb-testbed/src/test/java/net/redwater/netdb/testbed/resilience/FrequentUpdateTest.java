@@ -60,7 +60,6 @@ class FrequentUpdateTest {
     }
 
     @Test
-    @KnownIssue(bug = "93", failure = "READERS_WIDENED")
     void removalThatOverlapsAWideningIsSaved() {
         Publisher publisher = host.getPublisher(service);
         assertThat(host.publish(service, createRestrictedRecord(1))).isInstanceOf(OperationResult.Saved.class);
