@@ -24,7 +24,10 @@ tally, the version memory and the proxies, and the copies differed.
 `obsoleteVersionOfReturningReplicasNeitherHidesNorReplacesItsOwnDelegationsRecord` and `readerDoesNotDenyALiveRecordBelowAnExpiredVersion`.
 `VersionMemoryTest` has the boundaries and the retired keys. `ResumedVersionCheckTest` and `test_promises.py` cover the checkers.
 
-**Cost.** No change of a format or a message. A floodfill of an earlier release still has the bug. `version` can fall after a lapse, which
+**Failed attempt.** The first fix rolled readers back in seeds 300 and 492, and failed lookups in seed 556. While most clocks are behind, a
+version expires before its predecessors, which then counted as resumed. Readers and replicas now carry the predecessors' expiry forward.
+
+**Cost.** A row of `VERSIONS` has 8 more bytes if it carries such an expiry. No message changes. A floodfill of an earlier release still has the bug. `version` can fall after a lapse, which
 `openapi.yaml` now says. Speed was not measured.
 
 **Rejected without a trial.**

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.BodyCodec;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -249,7 +250,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
                     record,
                     !rolledBack && tally.isNewestRecordReplicated(groups),
                     () -> createResult(record, confirmed));
-        } else if (seenVersion.isLive(context.environment().clock()) || mayRefusedRecordBeCurrent(seenVersion)) {
+        } else if (mayHaveLiveRecord(seenVersion, confirmed)) {
             return false;
         } else {
             finish(new OperationResult.NotFound(confirmed));
@@ -257,9 +258,19 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return true;
     }
 
-    /** An expired version is no evidence against a live record, which may have been saved after it. A retirement is. */
-    private boolean mayRefusedRecordBeCurrent(VersionMemory.SeenVersion seenVersion) {
+    /** Returns whether the key may have a live record, although the read has none that this identity accepts. */
+    private boolean mayHaveLiveRecord(VersionMemory.SeenVersion seenVersion, boolean confirmed) {
+        boolean isSeenVersionCovered = tally.hasObsoleteRecordFrom(seenVersion.stamp());
+        if (seenVersion.isLive(context.environment().clock())) {
+            // Had it been saved after the higher version's expiry, a confirmed read would have it.
+            // A millisecond version is rarely followed by a delegated one, so its absence more likely is a loss.
+            return !(confirmed
+                    && isSeenVersionCovered
+                    && Delegation.isDelegatedVersion(seenVersion.stamp().version()));
+        }
+        // An expired version that no replica shows is no evidence against a live record. A retirement is.
         return tally.hasLiveRecord()
+                && !isSeenVersionCovered
                 && !versionSlot.isRetired(Objects.requireNonNull(tally.getNewestRecord()))
                 && !seenVersion.isUnexpiredWithdrawal(context.environment().clock());
     }

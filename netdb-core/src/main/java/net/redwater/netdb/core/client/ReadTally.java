@@ -78,6 +78,11 @@ final class ReadTally {
                 .orElseThrow();
     }
 
+    /** Returns whether a replica has shown an expired version in the delegations' range that is at least {@code stamp}. */
+    boolean hasObsoleteRecordFrom(VersionStamp stamp) {
+        return obsoleteRecords.ceilingKey(stamp) != null;
+    }
+
     VersionStamp getNewestStamp() {
         return newestRecord == null ? VersionStamp.NONE : newestRecord.getStamp();
     }

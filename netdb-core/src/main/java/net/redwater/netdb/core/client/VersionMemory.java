@@ -32,6 +32,8 @@ final class VersionMemory {
 
     private static final long BACKLOG_SWEEP_INTERVAL_MILLIS = 1000;
     private static final int INDEX_BYTES = 2 * Long.BYTES;
+
+    /** A nonce and a {@link SeenVersion}. The resume expiry follows only if it is later than the version's own. */
     private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.BYTES;
 
     /** A version, and the wall time until which a lookup can return it; for a withdrawal that is its negated expiry, or 0 if unknown. */
@@ -84,7 +86,7 @@ final class VersionMemory {
     }
 
     private void loadEntry(byte[] key, byte[] value) {
-        if (key.length == INDEX_BYTES && value.length == VALUE_BYTES) {
+        if (key.length == INDEX_BYTES && (value.length == VALUE_BYTES || value.length == VALUE_BYTES + Long.BYTES)) {
             addEntry(Index.decode(key), value, parameters.getMaxRetentionMillis()).durable = true;
         } else if (key.length == INDEX_BYTES && value.length == DelegationMemory.VALUE_BYTES) {
             delegations.loadEntry(Index.decode(key), value);
@@ -160,7 +162,10 @@ final class VersionMemory {
                 }
             };
             retireDelegations(record, outcomeCollector);
-            saveStamp(SeenVersion.of(record), record.getHeader().type(), outcomeCollector);
+            RecordHeader header = record.getHeader();
+            long resumeExpiryMillis =
+                    parameters.computeResumeExpiryMillis(header, getResumeExpiryMillis(), environment.clock());
+            saveStamp(SeenVersion.of(record), resumeExpiryMillis, header.type(), outcomeCollector);
         }
 
         /**
@@ -174,6 +179,7 @@ final class VersionMemory {
             if (seen.isExpiryUnknown() && SeenVersion.of(record).isLive(environment.clock()) && !isRetired(record)) {
                 saveStamp(
                         new SeenVersion(seen.stamp(), getMaxExpiryMillis(seen, type)),
+                        0,
                         type,
                         Storage.WriteCallback.NONE);
             }
@@ -190,14 +196,28 @@ final class VersionMemory {
             Clock clock = environment.clock();
             long wallTimeMillis = clock.getWallTimeMillis();
             if (seen.stamp().isNewerThan(record.getStamp())) {
-                // A forward step of most clocks may be undone, so the highest version must have expired without it.
+                // A forward step of most clocks may be undone, or may have corrected the time that dated the highest
+                // version.
                 long advanceMillis = Math.max(0, clock.getRecentAdjustmentMillis(parameters.getRetentionMillis(type)));
-                return !parameters.isResumedAfter(terms, getMaxTerms(seen, type), wallTimeMillis - advanceMillis);
+                VersionTerms seenTerms = getMaxTerms(seen, type);
+                long expiryMillis = Math.max(seenTerms.expiresAtMillis(), getResumeExpiryMillis()) + advanceMillis;
+                return !parameters.isResumedAfter(terms, seenTerms.withExpiry(expiryMillis), wallTimeMillis);
             }
             return terms.isObsolete(wallTimeMillis)
                     && !seen.stamp().equals(record.getStamp())
                     && !seen.isExpiryUnknown()
                     && parameters.isResumedAfter(getMaxTerms(seen, type), terms, wallTimeMillis);
+        }
+
+        /** Returns the result of {@link NetworkParameters#computeResumeExpiryMillis} for the highest version, or 0. */
+        private long getResumeExpiryMillis() {
+            Entry entry = entries.get(index);
+            if (entry == null) {
+                return 0;
+            }
+            byte[] value = applyMask(environment.crypto(), slotKey, entry.value.clone());
+            return Math.abs(
+                    new ByteReader(value).skip(value.length - Long.BYTES).readLong());
         }
 
         /** A row has no publish time and no signer. Their upper bounds can only make the identity refuse more. */
@@ -238,7 +258,8 @@ final class VersionMemory {
             return delegations.isRetired(slotKey, record);
         }
 
-        private void saveStamp(SeenVersion version, RecordType type, Storage.WriteCallback callback) {
+        private void saveStamp(
+                SeenVersion version, long resumeExpiryMillis, RecordType type, Storage.WriteCallback callback) {
             Entry previous = entries.get(index);
             if (previous != null && previous.durable && getHighestVersion().equals(version)) {
                 callback.handleCompletion(true);
@@ -248,10 +269,11 @@ final class VersionMemory {
                 ByteWriter writer = new ByteWriter(VALUE_BYTES)
                         .writeLong(environment.random().nextLong());
                 version.stamp().write(writer);
-                byte[] value = applyMask(
-                        environment.crypto(),
-                        slotKey,
-                        writer.writeLong(version.liveUntilMillis()).toByteArray());
+                writer.writeLong(version.liveUntilMillis());
+                if (resumeExpiryMillis > Math.abs(version.liveUntilMillis())) {
+                    writer.writeLong(resumeExpiryMillis);
+                }
+                byte[] value = applyMask(environment.crypto(), slotKey, writer.toByteArray());
                 Entry entry = addEntry(index, value, parameters.getRetentionMillis(type));
                 environment.storage().put(Storage.Table.VERSIONS, index.encode(), value, durable -> {
                     entry.durable = durable;

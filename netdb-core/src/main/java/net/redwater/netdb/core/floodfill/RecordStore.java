@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,6 +19,7 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.record.VersionTerms;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
@@ -64,7 +66,12 @@ final class RecordStore {
      * @param deletionMillis in running time, so that no clock step, suspend or vote can delete an acknowledged record (R9)
      */
     record Entry(
-            StampedKey version, long sequence, long publishTimeMillis, long retentionEndMillis, long deletionMillis) {}
+            StampedKey version,
+            long sequence,
+            long publishTimeMillis,
+            long retentionEndMillis,
+            long deletionMillis,
+            long resumeExpiryMillis) {}
 
     RecordStore(Environment environment, NetworkParameters parameters, int maxRecordCount) {
         this.environment = environment;
@@ -129,7 +136,7 @@ final class RecordStore {
 
     Collection<Entry> getEntriesPublishedSince(long wallTimeMillis) {
         StampedKey version = new StampedKey(RoutingKey.MIN, VersionStamp.NONE);
-        return entriesByPublishTime.tailSet(new Entry(version, 0, wallTimeMillis, 0, 0));
+        return entriesByPublishTime.tailSet(new Entry(version, 0, wallTimeMillis, 0, 0, 0));
     }
 
     OptionalLong findLatestPublishTimeMillis() {
@@ -185,7 +192,7 @@ final class RecordStore {
             RoutingKey routingKey, SignedRecord record, long maxRetentionMillis, Storage.WriteCallback callback) {
         PendingWrite earlierWrite = pendingWrites.get(routingKey);
         VersionStamp stamp = record.getStamp();
-        if (!isNewer(record, records.get(routingKey))) {
+        if (!supersedesDurableRecord(routingKey, record)) {
             callback.handleCompletion(true);
             return;
         }
@@ -205,7 +212,7 @@ final class RecordStore {
             pendingWrites.remove(routingKey, write);
             assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
             (durable ? storedCounter : failedWriteCounter).increment();
-            if (durable && isNewer(record, records.get(routingKey))) {
+            if (durable && supersedesDurableRecord(routingKey, record)) {
                 if (stamp.version() == getStamp(routingKey).version()) {
                     tiedRecords.put(routingKey, records.get(routingKey));
                 }
@@ -216,9 +223,20 @@ final class RecordStore {
         });
     }
 
-    private boolean isNewer(SignedRecord record, @Nullable SignedRecord other) {
-        return other == null
-                || parameters.isNewer(record, other, environment.clock().getWallTimeMillis());
+    private boolean isNewer(SignedRecord record, SignedRecord other) {
+        return parameters.isNewer(record, other, environment.clock().getWallTimeMillis());
+    }
+
+    private boolean supersedesDurableRecord(RoutingKey routingKey, SignedRecord record) {
+        SignedRecord durableRecord = records.get(routingKey);
+        if (durableRecord == null || record.getStamp().isNewerThan(durableRecord.getStamp())) {
+            return durableRecord == null || isNewer(record, durableRecord);
+        }
+        long expiryMillis = Objects.requireNonNull(entriesByKey.get(routingKey)).resumeExpiryMillis;
+        return parameters.isResumedAfter(
+                VersionTerms.of(record.getHeader()),
+                VersionTerms.of(durableRecord.getHeader()).withExpiry(expiryMillis),
+                environment.clock().getWallTimeMillis());
     }
 
     /** Deletes the records whose every older version has expired on every clock (R2). */
@@ -258,17 +276,20 @@ final class RecordStore {
     }
 
     private void addDurableRecord(RoutingKey routingKey, SignedRecord record, long maxRetentionMillis) {
-        assert isNewer(record, records.get(routingKey)) : "a record must supersede the one that it replaces";
+        assert supersedesDurableRecord(routingKey, record) : "a record must supersede the one that it replaces";
         RecordHeader header = record.getHeader();
         long retentionMillis = parameters.getRetentionMillis(header.type());
         long keptMillis = Math.max(Math.min(retentionMillis, maxRetentionMillis), getRetentionLeftMillis(routingKey));
+        Entry previous = entriesByKey.get(routingKey);
         removeRecord(routingKey);
         Entry entry = new Entry(
                 new StampedKey(routingKey, record.getStamp()),
                 ++lastSequence,
                 header.publishTimeMillis(),
                 header.publishTimeMillis() + retentionMillis,
-                environment.clock().getRunningMillis() + keptMillis);
+                environment.clock().getRunningMillis() + keptMillis,
+                parameters.computeResumeExpiryMillis(
+                        header, previous == null ? 0 : previous.resumeExpiryMillis, environment.clock()));
         records.put(routingKey, record);
         entriesByKey.put(routingKey, entry);
         entriesByDeletionTime.add(entry);

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.record;
 
 import java.time.Duration;
+import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
@@ -80,6 +81,18 @@ public record NetworkParameters(
         return first.version() > second.version()
                 ? !isResumedAfter(second, first, wallTimeMillis)
                 : isResumedAfter(first, second, wallTimeMillis);
+    }
+
+    /**
+     * Returns the expiry after which a lower version may resume, for a holder that accepts {@code header} now in place of a version
+     * with {@code previousMillis}. While most clocks are behind, a version can expire before the predecessors that it supersedes.
+     */
+    public long computeResumeExpiryMillis(RecordHeader header, long previousMillis, Clock clock) {
+        if (!Delegation.isDelegatedVersion(header.version())) {
+            return header.expiresAtMillis();
+        }
+        long rewindMillis = Math.max(0, -clock.getRecentAdjustmentMillis(getRetentionMillis(header.type())));
+        return Math.max(previousMillis, header.expiresAtMillis() + rewindMillis);
     }
 
     /** Applies {@link VersionTerms#isResumedAfter} with this network's clock skew. */

@@ -15,6 +15,10 @@ public record VersionTerms(long version, long publishTimeMillis, long expiresAtM
                 delegation == null ? RecordHeader.MAX_INTEGER : delegation.getMaxVersion());
     }
 
+    public VersionTerms withExpiry(long newExpiresAtMillis) {
+        return new VersionTerms(version, publishTimeMillis, newExpiresAtMillis, signerMaxVersion);
+    }
+
     /** Returns whether this version is in the delegations' range and has expired, so that a lower one may follow it. */
     public boolean isObsolete(long wallTimeMillis) {
         return Delegation.isDelegatedVersion(version) && expiresAtMillis <= wallTimeMillis;

@@ -117,6 +117,18 @@ class VersionMemoryTest {
     }
 
     @Test
+    void versionThatIsDatedTooEarlyReadmitsNoPredecessorAfterARestart() {
+        VersionMemory.Slot slot = loadSlot(host.getEnvironment());
+        slot.saveVersion(newerKeysRecord, Storage.WriteCallback.NONE);
+        slot.saveVersion(signDelegated(NOW_MILLIS, 8, NOW_MILLIS - 3_600_000), Storage.WriteCallback.NONE);
+        network.getScheduler().advanceTime(100);
+        setWallTime(NOW_MILLIS);
+
+        assertThat(loadSlot(host.getEnvironment()).isSuperseded(newerKeysRecord))
+                .isTrue();
+    }
+
+    @Test
     void masterKeysVersionInsideARangeDoesNotRetireItsDelegation() {
         VersionMemory.Slot slot = loadSlot(host.getEnvironment());
         long version = newerKeysRecord.getHeader().version();
