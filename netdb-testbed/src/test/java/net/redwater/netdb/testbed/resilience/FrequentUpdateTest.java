@@ -14,7 +14,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Updates of a service's record that start before the preceding update has ended. */
@@ -31,7 +30,6 @@ class FrequentUpdateTest {
     private final SimulatedRouter host = network.getRouter(20);
 
     @Test
-    @KnownIssue(bug = "90", failure = "lookup after the primary's expiry")
     void frequentlyUpdatedStandbyTakesOver() {
         assertThat(network.getRouter(19).publish(service, network.createRecord()))
                 .isInstanceOf(OperationResult.Saved.class);
@@ -44,7 +42,6 @@ class FrequentUpdateTest {
     }
 
     @Test
-    @KnownIssue(bug = "97", failure = "expiries in lapse warnings")
     void savedUpdatesCauseNoLapseWarning() {
         RecordedPublication first = RecordedPublication.start(host, service, record, HostRole.PRIMARY);
         network.runUntil(() -> !first.results.isEmpty(), 10_000);
