@@ -20,7 +20,7 @@ final class CallDispatcher {
     /** Queries end at once, and must still work while other calls are at their limit. */
     private static final int MAX_PENDING_QUERY_COUNT = 2 * MAX_PENDING_CALL_COUNT;
 
-    private static final Failure CLOSED = new Failure.Unavailable("the router is closed");
+    static final Failure CLOSED = new Failure.Unavailable("the router is closed");
     private static final Failure OVERLOADED =
             new Failure.Busy(Duration.ofSeconds(1), "the router has " + MAX_PENDING_CALL_COUNT + " calls in progress");
 
@@ -32,6 +32,7 @@ final class CallDispatcher {
     private final AtomicInteger queuedCallCount = new AtomicInteger();
 
     private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> closeListeners = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     CallDispatcher(Executor loop) {
@@ -121,10 +122,31 @@ final class CallDispatcher {
         callbackPool.execute(callback);
     }
 
-    /** Fails the calls in progress and all later ones. The loop must have stopped. */
+    Executor getCallbackExecutor() {
+        return callbackPool;
+    }
+
+    /** Runs {@code listener} once when the router closes, or now if it is closed, unless the result is cancelled first. */
+    Cancellable addCloseListener(Runnable listener) {
+        // Registered before the flag is read, so that either this method or close() sees the listener.
+        closeListeners.add(listener);
+        if (closed) {
+            runCloseListener(listener);
+        }
+        return () -> closeListeners.remove(listener);
+    }
+
+    private void runCloseListener(Runnable listener) {
+        if (closeListeners.remove(listener)) {
+            listener.run();
+        }
+    }
+
+    /** Fails the calls in progress and all later ones, and runs the close listeners. The loop must have stopped. */
     void close() {
         closed = true;
         pendingCalls.forEach(call -> call.fail(CLOSED));
+        closeListeners.forEach(this::runCloseListener);
         callbackPool.close();
     }
 

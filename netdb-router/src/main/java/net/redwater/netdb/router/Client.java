@@ -1,6 +1,8 @@
 package net.redwater.netdb.router;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +29,13 @@ public final class Client implements AutoCloseable {
     // Guarded by this.
     private final Set<Watch> openWatches = new HashSet<>();
     private boolean closed;
+    private Cancellable routerCloseListener = Cancellable.NONE;
+
+    /** The changes that the loop has not taken yet. One task takes them all, which bounds the loop's queue. Guarded by this. */
+    private final Set<Watch> addedWatches = new LinkedHashSet<>();
+
+    private final List<Watch> removedWatches = new ArrayList<>();
+    private boolean watchUpdateQueued;
 
     // Used only on the loop.
     private final WatchTable watches;
@@ -36,13 +45,13 @@ public final class Client implements AutoCloseable {
             CallDispatcher dispatcher,
             OperationMetrics metrics,
             Supplier<DirectoryClient> clientFactory,
-            Function<Function<LookupTarget, Cancellable>, WatchTable> watchTableFactory,
+            Function<WatchTable.LookupStarter, WatchTable> watchTableFactory,
             Runnable closeListener) {
         this.dispatcher = dispatcher;
         this.metrics = metrics;
         this.clientFactory = clientFactory;
         this.closeListener = closeListener;
-        watches = watchTableFactory.apply(target -> startLookup(target, metrics.startLookup(), result -> {}));
+        watches = watchTableFactory.apply((target, callback) -> startLookup(target, metrics.startLookup(), callback));
     }
 
     /** Creates a client and has it build its tunnels ahead of the first lookup. */
@@ -50,10 +59,13 @@ public final class Client implements AutoCloseable {
             CallDispatcher dispatcher,
             OperationMetrics metrics,
             Supplier<DirectoryClient> clientFactory,
-            Function<Function<LookupTarget, Cancellable>, WatchTable> watchTableFactory,
+            Function<WatchTable.LookupStarter, WatchTable> watchTableFactory,
             Runnable closeListener) {
         Client client = new Client(dispatcher, metrics, clientFactory, watchTableFactory, closeListener);
         dispatcher.runOnLoop(client::getOrCreateClient);
+        synchronized (client) {
+            client.routerCloseListener = dispatcher.addCloseListener(client::close);
+        }
         return client;
     }
 
@@ -72,7 +84,11 @@ public final class Client implements AutoCloseable {
         Consumer<OperationResult> recorder = metrics.startLookup();
         return dispatcher.applyTimeout(
                 dispatcher.<LookupResult>submitCancellable(
-                        callback -> startLookup(target, recorder, callback), failure -> failure),
+                        callback -> startLookup(target, recorder, result -> {
+                            watches.handleResult(target, result);
+                            callback.accept(result);
+                        }),
+                        failure -> failure),
                 timeout,
                 () -> {
                     // The core reports no result for a cancelled lookup.
@@ -87,7 +103,7 @@ public final class Client implements AutoCloseable {
      * first result and then each change, in order: a newer version, {@code NotFound}, or a {@link Failure} while no usable
      * record is known. Failures are retried. Any other lookup of {@code target} by this client also updates the watch.
      *
-     * @throws IllegalStateException if this client is closed or has 1,024 open watches
+     * @throws IllegalStateException if this client or its router is closed, or the client has 1,024 open watches
      */
     public synchronized Watch watch(LookupTarget target, Consumer<LookupResult> observer) {
         Objects.requireNonNull(target, "target");
@@ -99,18 +115,10 @@ public final class Client implements AutoCloseable {
                             : "the client has reached the limit of " + MAX_WATCH_COUNT
                                     + " open watches; close one first");
         }
-        Watch watch = new Watch(this, target);
+        Watch watch = new Watch(this, target, observer, dispatcher.getCallbackExecutor());
         openWatches.add(watch);
-        EventQueue events = new EventQueue(dispatcher::runCallback);
-        dispatcher.runOnLoop(() -> watches.addWatch(
-                target,
-                watch,
-                result -> events.enqueueEvent(() -> {
-                    if (!watch.isClosed()) {
-                        observer.accept(result);
-                    }
-                })));
-        var unused = watch.getCloseFuture().thenRun(() -> removeWatch(target, watch));
+        addedWatches.add(watch);
+        queueWatchUpdate();
         return watch;
     }
 
@@ -128,6 +136,7 @@ public final class Client implements AutoCloseable {
                 return;
             }
             closed = true;
+            routerCloseListener.cancel();
             closingWatches = List.copyOf(openWatches);
         }
         closingWatches.forEach(Watch::close);
@@ -135,18 +144,38 @@ public final class Client implements AutoCloseable {
         closeListener.run();
     }
 
-    private synchronized void removeWatch(LookupTarget target, Watch watch) {
-        openWatches.remove(watch);
-        dispatcher.runOnLoop(() -> watches.removeWatch(target, watch));
+    synchronized void removeWatch(Watch watch) {
+        if (openWatches.remove(watch) && !addedWatches.remove(watch)) {
+            removedWatches.add(watch);
+            queueWatchUpdate();
+        }
+    }
+
+    private synchronized void queueWatchUpdate() {
+        if (!watchUpdateQueued) {
+            watchUpdateQueued = true;
+            dispatcher.runOnLoop(this::updateWatchTable);
+        }
+    }
+
+    private void updateWatchTable() {
+        List<Watch> removed;
+        List<Watch> added;
+        synchronized (this) {
+            watchUpdateQueued = false;
+            removed = List.copyOf(removedWatches);
+            added = List.copyOf(addedWatches);
+            removedWatches.clear();
+            addedWatches.clear();
+        }
+        removed.forEach(watches::removeWatch);
+        added.forEach(watches::addWatch);
     }
 
     private Cancellable startLookup(
             LookupTarget target, Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
-        return getOrCreateClient().lookup(target, recorder.andThen(coreResult -> {
-            LookupResult result = ResultMapper.toLookupResult(coreResult);
-            watches.handleResult(target, result);
-            callback.accept(result);
-        }));
+        return getOrCreateClient()
+                .lookup(target, recorder.andThen(result -> callback.accept(ResultMapper.toLookupResult(result))));
     }
 
     private DirectoryClient getOrCreateClient() {

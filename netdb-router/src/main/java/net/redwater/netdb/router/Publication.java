@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Cancellable;
 
 /**
  * A service record that the router republishes until it is withdrawn, this handle is closed, or the router stops. To
@@ -14,6 +15,7 @@ public final class Publication implements AutoCloseable {
     private final CallDispatcher dispatcher;
     private final DurabilityGate gate;
     private final ServicePublisher publisher;
+    private final Cancellable routerCloseListener;
     private final HostRole role;
     private final CompletableFuture<PublishResult> firstResult;
 
@@ -21,6 +23,7 @@ public final class Publication implements AutoCloseable {
             CallDispatcher dispatcher,
             DurabilityGate gate,
             ServicePublisher publisher,
+            Cancellable routerCloseListener,
             ServiceRecord record,
             HostRole role,
             ReaderPolicy policy) {
@@ -28,6 +31,7 @@ public final class Publication implements AutoCloseable {
         this.dispatcher = dispatcher;
         this.gate = gate;
         this.publisher = publisher;
+        this.routerCloseListener = routerCloseListener;
         this.firstResult = update(record, policy);
     }
 
@@ -81,6 +85,7 @@ public final class Publication implements AutoCloseable {
     /** Stops republishing and releases the tunnels. The last saved version can be found until it expires. */
     @Override
     public void close() {
+        routerCloseListener.cancel();
         dispatcher.runOnLoop(publisher::close);
     }
 }

@@ -6,13 +6,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.HostRole;
-import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -21,7 +19,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.ReplicaGroups;
-import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
@@ -52,6 +49,7 @@ public final class Router implements AutoCloseable {
     static final int MAX_CLIENT_COUNT = 256;
 
     private final Semaphore clientPermits = new Semaphore(MAX_CLIENT_COUNT);
+    private final Semaphore watchLookupPermits = new Semaphore(WatchTable.MAX_LOOKUP_COUNT);
     private final RouterResources resources;
     private final NetworkDefinition network;
     private final RouterConfig config;
@@ -204,11 +202,12 @@ public final class Router implements AutoCloseable {
             PublicationObserver observer) {
         Objects.requireNonNull(role, "role");
         Objects.requireNonNull(observer, "observer");
+        AsyncObserver asyncObserver = new AsyncObserver(observer, dispatcher::runCallback);
         return new Publication(
                 dispatcher,
                 durabilityGate,
-                createPublisher(
-                        service, durabilityGate.guardObserver(new AsyncObserver(observer, dispatcher::runCallback))),
+                createPublisher(service, durabilityGate.guardObserver(asyncObserver)),
+                dispatcher.addCloseListener(() -> asyncObserver.handleResult(CallDispatcher.CLOSED)),
                 record,
                 role,
                 policy);
@@ -293,8 +292,9 @@ public final class Router implements AutoCloseable {
     }
 
     /**
-     * Stops the router, completes the calls in progress, syncs its writes and releases the port and the directory.
-     * Published records are not withdrawn. It may be called repeatedly, and from a callback.
+     * Stops the router, completes the calls in progress, closes its clients, syncs its writes and releases the port and the directory.
+     * The observer of each open publication gets {@link Failure.Unavailable}. Published records are not withdrawn.
+     * It may be called repeatedly, and from a callback.
      */
     @Override
     public void close() {
@@ -319,10 +319,11 @@ public final class Router implements AutoCloseable {
                 .withProblems(duplicateDetector.findProblem().stream().toList());
     }
 
-    private WatchTable createWatchTable(Function<LookupTarget, Cancellable> lookupStarter) {
+    private WatchTable createWatchTable(WatchTable.LookupStarter lookupStarter) {
         return new WatchTable(
                 node.getClock(),
                 environment.scheduler(),
+                watchLookupPermits,
                 target -> new WatchState(
                         environment.random(), network.parameters().getLifetimeMillis(target.getRecordType())),
                 lookupStarter);

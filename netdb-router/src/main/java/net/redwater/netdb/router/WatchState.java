@@ -47,7 +47,10 @@ final class WatchState {
             staleAtMillis = Long.MIN_VALUE;
             lapseAtMillis = Long.MIN_VALUE;
         } else {
-            changed = !(delivered instanceof Failure) && wallTimeMillis >= lapseAtMillis;
+            // Rejected is an answer of the replicas. The other failures are the lack of one.
+            boolean isRepeated = delivered instanceof Failure
+                    && (delivered instanceof Failure.Rejected) == (result instanceof Failure.Rejected);
+            changed = !isRepeated && wallTimeMillis >= lapseAtMillis;
         }
         if (changed) {
             delivered = result;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.record.RecordKey;
@@ -105,6 +106,34 @@ class OverlayApiTest {
             takeResult(results, LookupResult.NotFound.class);
         }
         assertThat(watch.getCloseFuture()).isDone();
+    }
+
+    @Test
+    void closingTheRouterEndsItsWatchesAndTellsItsPublications(@TempDir Path keyDirectory) throws Exception {
+        ServiceIdentity service = ServiceKeyFile.create(keyDirectory.resolve("key"));
+        List<PublishResult> results = new CopyOnWriteArrayList<>();
+        Router router = network.startRouter("closing");
+        Client client = router.createClient("watcher");
+        Watch watch = client.watch(service.address(), result -> {});
+        router.publish(service, new ServiceRecord(List.of(), Map.of()), new PublicationObserver() {
+                    @Override
+                    public void handleResult(PublishResult result) {
+                        results.add(result);
+                    }
+                })
+                .getFirstResult()
+                .join();
+
+        router.close();
+
+        assertThat(watch.getCloseFuture()).isDone();
+        for (Client closedClient : List.of(client, router.createClient("late"))) {
+            assertThatThrownBy(() -> closedClient.watch(service.address(), result -> {}))
+                    .isInstanceOf(IllegalStateException.class);
+            assertThat(closedClient.lookup(service.address()).join()).isInstanceOf(Failure.Unavailable.class);
+        }
+        LoopbackNetwork.waitUntil(
+                "the observer is told", () -> results.contains(new Failure.Unavailable("the router is closed")));
     }
 
     @Test

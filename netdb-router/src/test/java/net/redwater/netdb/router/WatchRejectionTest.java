@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import net.redwater.netdb.core.record.RejectionReason;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class WatchRejectionTest {
     @Test
-    @KnownIssue(bug = "96", failure = "delivery of Rejected after Unavailable")
     void deliversRejectionAfterAnOutage() {
         WatchState state = new WatchState(new Random(1), 660_000);
         assertThat(state.acceptResult(new Failure.Unavailable("test"), 0)).isTrue();

@@ -1,0 +1,14 @@
+# Bug 11: each new watch cancelled the lookup of its target's other watches
+
+**Found by** the model tester "clients", on router processes.
+
+**How it showed.** With 10 new watches of one target per second, none got a result, and an earlier watch stayed on an expired record.
+
+**Cause.** `WatchTable` had one lookup per target, and restarted it for each new watch so that the first result would be current.
+
+**Fix.** Each watch starts its own first lookup, which `SharedLookups` merges with the others. It gets no result before that one, and
+touches neither the renewal timer nor another lookup.
+
+**Test.** `WatchTableTest`.
+
+**Cost.** Watches that are opened together count as one call each toward their identity's limit, until their first result.
