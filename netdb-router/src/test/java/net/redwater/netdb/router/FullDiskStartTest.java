@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class FullDiskStartTest {
     @Test
-    @KnownIssue(bug = "104", failure = "cannot open")
     void startsWithoutSharedMemoryFiles(@TempDir Path directory) throws IOException {
         try (LoopbackNetwork network = new LoopbackNetwork(directory)) {
             network.startRouter("host").close();

@@ -24,14 +24,17 @@ final class SqliteNativeLibrary {
 
     private SqliteNativeLibrary() {}
 
-    /** Loads the library, unless an earlier call did. Hardened hosts mount the temporary directory noexec or read-only. */
+    /**
+     * Loads the library, unless an earlier call did. Hardened hosts mount the temporary directory noexec or read-only, and a full
+     * disk may hold both it and {@code alternativeDirectory}.
+     */
     static synchronized void ensureLoaded(Path alternativeDirectory) throws SQLException {
         if (loaded) {
             return;
         }
         String temporaryDirectory = System.getProperty(DIRECTORY_PROPERTY, System.getProperty("java.io.tmpdir"));
         List<String> failures = new ArrayList<>();
-        for (Path parentDirectory : List.of(Path.of(temporaryDirectory), alternativeDirectory)) {
+        for (Path parentDirectory : List.of(Path.of(temporaryDirectory), alternativeDirectory, Path.of("/dev/shm"))) {
             try {
                 loadLibrary(parentDirectory);
                 return;
