@@ -12,16 +12,16 @@ import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Detects another process with this router's identity, by looking the router's own record up now and then. A version above the
  * one that this process has saved is another's. Used only on the loop.
  */
 final class DuplicateDetector implements Interceptors {
-    private static final Logger LOG = LoggerFactory.getLogger(DuplicateDetector.class);
+    private static final Logger LOG = AsyncLogger.getLogger(DuplicateDetector.class);
     private static final long INITIAL_INTERVAL_MILLIS = 2000;
     private static final long MAX_INTERVAL_MILLIS = 5 * 60_000;
     private static final long UNKNOWN_VERSION = Long.MAX_VALUE;

@@ -3,20 +3,20 @@ package net.redwater.netdb.router;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs one observer's events on callback threads, in order and one at a time. */
 final class EventQueue {
     static final int MAX_QUEUED_EVENT_COUNT = 64;
 
-    private static final Logger LOG = LoggerFactory.getLogger(EventQueue.class);
+    private static final Logger LOG = AsyncLogger.getLogger(EventQueue.class);
 
     private final Executor callbackExecutor;
 
     // Guarded by this.
-    private final Queue<Runnable> events = new ArrayDeque<>();
+    private final Queue<Runnable> events = new ArrayDeque<>(1);
     private boolean delivering;
 
     EventQueue(Executor callbackExecutor) {

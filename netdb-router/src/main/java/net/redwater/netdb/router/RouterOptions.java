@@ -22,9 +22,9 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import net.redwater.netdb.router.storage.MirroredRow;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The options in this router's public record, with which an overlay describes its transports, keys and capabilities. They
@@ -34,7 +34,7 @@ public final class RouterOptions {
     /** The limit on the UTF-8 bytes of all names and values, plus 4 bytes per option. A larger record would not be sampled. */
     public static final int MAX_BYTES = RelayRecord.MAX_OPTION_BYTES;
 
-    private static final Logger LOG = LoggerFactory.getLogger(RouterOptions.class);
+    private static final Logger LOG = AsyncLogger.getLogger(RouterOptions.class);
     private static final byte[] STORAGE_KEY = "router-options".getBytes(StandardCharsets.US_ASCII);
     private static final long CALL_TIMEOUT_MILLIS = 9800;
     private static final Failure NOT_DURABLE = new Failure.Unavailable(

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import net.redwater.netdb.router.runtime.EventLoops;
 import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.runtime.RouterScheduler;
@@ -25,11 +26,10 @@ import net.redwater.netdb.router.storage.SplitStorage;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 import net.redwater.netdb.router.storage.StorageMonitor;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What one deployed router holds in the operating system: its directory lock, databases, thread and socket. */
 final class RouterResources implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(RouterResources.class);
+    private static final Logger LOG = AsyncLogger.getLogger(RouterResources.class);
     private static final String RECORD_FILE = "records.db";
     private static final int MAX_QUEUED_WRITE_BYTES = 8 << 20;
     private static final long CORE_NAMESPACE = 0;
@@ -149,6 +149,7 @@ final class RouterResources implements AutoCloseable {
                 LOG.warn("Cannot release a resource of the router", exception);
             }
         }
+        AsyncLogger.flushMessages();
     }
 
     /** The network or a file beside the database restores every other row. */

@@ -17,13 +17,13 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One owner's publishing of one service, used only on the loop. It takes ownership with its first operation. */
 final class ServicePublisher {
-    private static final Logger LOG = LoggerFactory.getLogger(ServicePublisher.class);
+    private static final Logger LOG = AsyncLogger.getLogger(ServicePublisher.class);
 
     private final PublisherTable publishers;
     private final Clock clock;

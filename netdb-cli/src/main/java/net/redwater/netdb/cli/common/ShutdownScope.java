@@ -1,9 +1,9 @@
 package net.redwater.netdb.cli.common;
 
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.slf4j.LoggerFactory;
 
 /** Closes resources in reverse order when a command ends, or earlier if the process gets SIGTERM, SIGINT or SIGHUP. */
 public final class ShutdownScope implements AutoCloseable {
@@ -52,7 +52,8 @@ public final class ShutdownScope implements AutoCloseable {
             try {
                 resources.pop().close();
             } catch (Exception exception) {
-                LoggerFactory.getLogger(ShutdownScope.class).error("Cleanup failed", exception);
+                AsyncLogger.getLogger(ShutdownScope.class).error("Cleanup failed", exception);
+                AsyncLogger.flushMessages();
             }
         }
     }

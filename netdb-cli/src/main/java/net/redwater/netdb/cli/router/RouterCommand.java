@@ -1,5 +1,6 @@
 package net.redwater.netdb.cli.router;
 
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -11,7 +12,6 @@ import net.redwater.netdb.cli.common.ShutdownScope;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.http.HttpApiServer;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,7 +46,7 @@ public final class RouterCommand implements Callable<Integer> {
     /** Starts a router and its HTTP API, which run until {@code scope} is closed. */
     public static Router startRouter(ShutdownScope scope, Path dataDirectory) throws IOException {
         // Not a static field: every command instantiates this class, and few need logging.
-        Logger logger = LoggerFactory.getLogger(Router.class);
+        Logger logger = AsyncLogger.getLogger(Router.class);
         Router router = scope.openResource(() -> Router.start(dataDirectory));
         HttpApiServer server = scope.openResource(() -> HttpApiServer.start(router));
         logger.info("Router {} started on UDP {}", router.getKey(), router.getEndpoint());

@@ -21,13 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Failure;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection in their order. Reads run concurrently; a request that may change state runs alone. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
-    private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+    private static final Logger LOG = AsyncLogger.getLogger(ConnectionHandler.class);
     private static final int MAX_PIPELINED_REQUESTS = 16;
     private static final Failure TOO_MANY_STREAMS = new Failure.Busy(
             Duration.ofSeconds(1),

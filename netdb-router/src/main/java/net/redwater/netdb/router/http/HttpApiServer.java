@@ -18,13 +18,13 @@ import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Router;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves one router over HTTP. It has its own thread, so that parsing requests never delays a datagram. */
 public final class HttpApiServer implements AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
-    private static final Logger LOG = LoggerFactory.getLogger(HttpApiServer.class);
+    private static final Logger LOG = AsyncLogger.getLogger(HttpApiServer.class);
 
     /** File descriptors that connections leave for the router's sockets and files. */
     private static final int RESERVED_FILE_COUNT = 128;

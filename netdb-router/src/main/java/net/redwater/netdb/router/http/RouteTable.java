@@ -15,12 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Futures;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Maps requests to handlers, and their exceptions to responses. Paths are never logged: they contain addresses. */
 final class RouteTable {
-    private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
+    private static final Logger LOG = AsyncLogger.getLogger(RouteTable.class);
 
     /** Handles one method on one path. An {@link IllegalArgumentException} reports bad input. */
     interface Handler {

@@ -22,10 +22,12 @@ import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import net.redwater.netdb.core.wire.Endpoint;
-import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 
 /** Opens and configures Netty's UDP channels. */
 final class DatagramChannels {
+    private static final Logger LOG = AsyncLogger.getLogger(DatagramChannels.class);
+
     /** Above the protocol's limit, so that a datagram which the kernel truncated is recognized as oversized. */
     private static final int RECEIVE_SLOT_BYTES = 1280;
 
@@ -114,9 +116,15 @@ final class DatagramChannels {
     private static void enlargeReceiveBuffer(DatagramChannel channel) {
         try {
             channel.config().setReceiveBufferSize(SOCKET_RECEIVE_BUFFER_BYTES);
+            int grantedBytes = channel.config().getReceiveBufferSize();
+            if (grantedBytes < SOCKET_RECEIVE_BUFFER_BYTES) {
+                LOG.info(
+                        "The UDP receive buffer has {} bytes instead of {}, so a pause loses more datagrams. On Linux, raise net.core.rmem_max.",
+                        grantedBytes,
+                        SOCKET_RECEIVE_BUFFER_BYTES);
+            }
         } catch (ChannelException denied) {
-            LoggerFactory.getLogger(DatagramChannels.class)
-                    .warn("Cannot enlarge the UDP receive buffer: {}", denied.getMessage());
+            LOG.warn("Cannot enlarge the UDP receive buffer: {}", denied.getMessage());
         }
     }
 

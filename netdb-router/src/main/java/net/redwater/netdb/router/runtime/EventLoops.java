@@ -12,11 +12,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A fixed set of {@link RouterLoop}s, on epoll where the platform has it and on NIO elsewhere. Thread-safe. */
 public final class EventLoops implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
+    private static final Logger LOG = AsyncLogger.getLogger(EventLoops.class);
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final EventLoopGroup group;

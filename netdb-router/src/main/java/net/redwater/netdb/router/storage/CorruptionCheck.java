@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 
 /** Sets a corrupt database aside. It suits only data that can be fetched again. */
 public final class CorruptionCheck {
-    private static final Logger LOG = LoggerFactory.getLogger(CorruptionCheck.class);
+    private static final Logger LOG = AsyncLogger.getLogger(CorruptionCheck.class);
 
     /** The database is renamed first, because SQLite ignores the log of an empty one. */
     private static final List<String> FILE_SUFFIXES = List.of("", "-wal", "-shm");

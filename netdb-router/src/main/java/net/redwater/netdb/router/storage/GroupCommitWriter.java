@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies writes in order on its own thread. All that queue up during one commit share the next transaction, so a
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * joins every following transaction until one commits, so no later write becomes durable without it.
  */
 final class GroupCommitWriter {
-    private static final Logger LOG = LoggerFactory.getLogger(GroupCommitWriter.class);
+    private static final Logger LOG = AsyncLogger.getLogger(GroupCommitWriter.class);
     private static final Duration ERROR_LOG_INTERVAL = Duration.ofMinutes(1);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 

@@ -18,15 +18,15 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.router.config.PrivateFiles;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A row that counts its changes, and is copied to a file after each commit. The file can only lag, so one that is ahead at the start
  * proves that the database was emptied, deleted or restored, and a crash raises no false alarm.
  */
 public final class MirroredRow {
-    private static final Logger LOG = LoggerFactory.getLogger(MirroredRow.class);
+    private static final Logger LOG = AsyncLogger.getLogger(MirroredRow.class);
     private static final Storage.Table TABLE = Storage.Table.VERSIONS;
 
     /** The count, and any value in hexadecimal. */

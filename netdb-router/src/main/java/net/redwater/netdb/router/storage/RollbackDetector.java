@@ -7,12 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import net.redwater.netdb.router.config.PrivateFiles;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Detects that the registered services were lost with an emptied, deleted or restored database. Used only on the loop. */
 public final class RollbackDetector implements ErasableStorage {
-    private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
+    private static final Logger LOG = AsyncLogger.getLogger(RollbackDetector.class);
     private static final String ALARM_FILE = "services.lost";
 
     private final ErasableStorage storage;

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.sqlite.Function;
 
 /**
@@ -20,7 +20,7 @@ import org.sqlite.Function;
  * hold a row's namespace, table name and key, so damage to one of those copies is repaired from the other.
  */
 public final class RowChecksums {
-    private static final Logger LOG = LoggerFactory.getLogger(RowChecksums.class);
+    private static final Logger LOG = AsyncLogger.getLogger(RowChecksums.class);
     private static final String TABLE_COPY = "entries NOT INDEXED";
     private static final String INDEX_COPY = "entries INDEXED BY sqlite_autoindex_entries_1";
     private static final String CHECKSUM = "row_checksum(namespace, table_name, key, value)";

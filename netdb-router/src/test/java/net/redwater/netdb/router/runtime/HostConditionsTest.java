@@ -22,7 +22,6 @@ import org.junit.jupiter.api.condition.OS;
 @Timeout(60)
 class HostConditionsTest {
     @Test
-    @KnownIssue(bug = "47", failure = "task after a log line")
     void blockedStderrDoesNotStopTheLoop() {
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
         PrintStream stderr = System.err;
