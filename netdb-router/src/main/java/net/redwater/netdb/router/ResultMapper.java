@@ -36,9 +36,7 @@ final class ResultMapper {
 
     static Failure toFailure(OperationResult result) {
         if (result instanceof OperationResult.Busy busy) {
-            return new Failure.Busy(
-                    Duration.ofMillis(busy.retryAfterMillis()),
-                    "this router, its relays or the replicas are overloaded");
+            return new Failure.Busy(Duration.ofMillis(busy.retryAfterMillis()), busy.message());
         }
         if (result instanceof OperationResult.Rejected rejected) {
             return new Failure.Rejected(rejected.reason().getDescription());

@@ -77,10 +77,11 @@ public final class ClientFactory {
         return new DirectoryClient(
                 createContext(new DirectPool(directChannel)),
                 versionMemory,
-                environment.crypto().deriveKey(routerIdentity.seed(), "netdb own record"));
+                environment.crypto().deriveKey(routerIdentity.seed(), "netdb own record"),
+                record -> {});
     }
 
-    /** Returns whether lookups of further keys fail, because the memory of versions is at its limit. */
+    /** Returns whether some identity's lookups of further keys fail, because it has used its share of the memory of versions. */
     public boolean isVersionMemoryFull() {
         return versionMemory.isFull();
     }

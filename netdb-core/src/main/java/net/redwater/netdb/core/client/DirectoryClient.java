@@ -1,35 +1,46 @@
 package net.redwater.netdb.core.client;
 
 import java.util.function.Consumer;
+import java.util.function.Function;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 
 /** One client identity, with its own tunnels and its own memory of versions (R12). */
 public final class DirectoryClient {
     private final ClientContext context;
-    private final VersionMemory versionMemory;
-    private final byte[] identitySecret;
+    private final Function<RecordKey, VersionMemory.Slot> slotFactory;
     private final Consumer<SignedRecord> recordObserver;
     private final OperationTracker operations;
     private final OperationGuard guard;
     private final SharedLookups lookups;
 
+    /** Creates an application's client, whose share of {@code versionMemory} is limited. */
     DirectoryClient(ClientContext context, VersionMemory versionMemory, byte[] identitySecret) {
-        this(context, versionMemory, identitySecret, record -> {});
+        this(context, key -> versionMemory.getLimitedSlot(identitySecret, key), record -> {});
     }
 
-    /** {@code recordObserver} gets each lookup's newest record before its result, also one that is expired or unreadable. */
+    /**
+     * Creates a client for one of the router's own keys. {@code recordObserver} gets each lookup's newest record before its result, also
+     * one that is expired or unreadable.
+     */
     DirectoryClient(
             ClientContext context,
             VersionMemory versionMemory,
             byte[] identitySecret,
             Consumer<SignedRecord> recordObserver) {
+        this(context, key -> versionMemory.getSlot(identitySecret, key), recordObserver);
+    }
+
+    private DirectoryClient(
+            ClientContext context,
+            Function<RecordKey, VersionMemory.Slot> slotFactory,
+            Consumer<SignedRecord> recordObserver) {
         this.recordObserver = recordObserver;
         this.context = context;
-        this.versionMemory = versionMemory;
-        this.identitySecret = identitySecret;
+        this.slotFactory = slotFactory;
         operations = new OperationTracker(context);
         guard = new OperationGuard(context);
         lookups = new SharedLookups(context, this::startGuardedLookup);
@@ -50,7 +61,7 @@ public final class DirectoryClient {
 
     private Cancellable startLookup(
             LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
-        VersionMemory.Slot versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
+        VersionMemory.Slot versionSlot = slotFactory.apply(target.getKey());
         ResultTimeCheck timeCheck = new ResultTimeCheck(context, target, versionSlot);
         LookupOperation operation = new LookupOperation(
                 context,

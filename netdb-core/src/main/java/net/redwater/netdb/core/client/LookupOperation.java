@@ -276,6 +276,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     private void saveVersion(SignedRecord record, boolean replicated, Supplier<OperationResult> resultSupplier) {
+        if (!versionSlot.hasCapacity()) {
+            finish(OperationResult.Busy.VERSION_MEMORY_FULL);
+            return;
+        }
         state = State.SAVING_VERSION;
         scheduler.stop();
         context.retainedRecords().updateRecord(record, replicated);

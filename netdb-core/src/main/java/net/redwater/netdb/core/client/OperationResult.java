@@ -54,9 +54,17 @@ public sealed interface OperationResult {
     }
 
     /** This router, its relays or too many replicas are overloaded. A publish may still have reached some replicas. */
-    record Busy(long retryAfterMillis) implements OperationResult {
+    record Busy(long retryAfterMillis, String message) implements OperationResult {
         /** The result where no replica has stated a delay. */
         static final Busy DEFAULT = new Busy(1000);
+
+        static final Busy VERSION_MEMORY_FULL = new Busy(
+                60_000,
+                "the router's memory of versions has no capacity for another key of this client identity until older ones expire");
+
+        public Busy(long retryAfterMillis) {
+            this(retryAfterMillis, "this router, its relays or the replicas are overloaded");
+        }
 
         @Override
         public Status getStatus() {

@@ -1,9 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -18,19 +16,13 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest version that each identity has seen of each key (R2). An entry is indexed and masked by hashes of the key
  * under the identity's secret, so identities cannot see each other's entries and the disk holds no browsing history.
  */
 final class VersionMemory {
-    private static final int MAX_ENTRY_COUNT = 200_000;
-    private static final long SWEEP_INTERVAL_MILLIS = 60_000;
-
-    /** One transaction of more deletions would delay the writes that lookups wait for. */
-    private static final int MAX_DELETIONS_PER_SWEEP = 10_000;
-
-    private static final long BACKLOG_SWEEP_INTERVAL_MILLIS = 1000;
     private static final int INDEX_BYTES = 2 * Long.BYTES;
 
     /** A nonce and a {@link SeenVersion}. The resume expiry follows only if it is later than the version's own. */
@@ -63,13 +55,18 @@ final class VersionMemory {
 
     private final Environment environment;
     private final NetworkParameters parameters;
-    private final Map<Index, Entry> entries = new HashMap<>();
+    private final VersionTable table;
     private final DelegationMemory delegations;
 
     /** In running time. */
     private final long loadMillis;
 
     VersionMemory(Environment environment, NetworkParameters parameters) {
+        this(environment, parameters, VersionTable.MAX_ENTRY_COUNT);
+    }
+
+    VersionMemory(Environment environment, NetworkParameters parameters, int maxEntryCount) {
+        table = new VersionTable(environment, parameters.getMaxRetentionMillis(), maxEntryCount);
         this.environment = environment;
         this.parameters = parameters;
         delegations = new DelegationMemory(environment, DelegationMemory.MAX_ENTRY_COUNT);
@@ -77,17 +74,24 @@ final class VersionMemory {
         environment.storage().load(Storage.Table.VERSIONS, this::loadEntry);
     }
 
+    /** Returns a slot that always has capacity. It is for the router's own keys, whose number has its own limit. */
     Slot getSlot(byte[] identitySecret, RecordKey key) {
-        return new Slot(environment.crypto().hmac(identitySecret, key.toByteArray()));
+        return new Slot(identitySecret, key, null);
+    }
+
+    /** Returns a slot that counts toward its identity's share of the table. */
+    Slot getLimitedSlot(byte[] identitySecret, RecordKey key) {
+        return new Slot(identitySecret, key, Index.decode(identitySecret));
     }
 
     boolean isFull() {
-        return entries.size() >= MAX_ENTRY_COUNT;
+        return table.isFull();
     }
 
     private void loadEntry(byte[] key, byte[] value) {
-        if (key.length == INDEX_BYTES && (value.length == VALUE_BYTES || value.length == VALUE_BYTES + Long.BYTES)) {
-            addEntry(Index.decode(key), value, parameters.getMaxRetentionMillis()).durable = true;
+        int valueLength = VersionTable.getValueLength(value);
+        if (key.length == INDEX_BYTES && (valueLength == VALUE_BYTES || valueLength == VALUE_BYTES + Long.BYTES)) {
+            table.loadEntry(Index.decode(key), value);
         } else if (key.length == INDEX_BYTES && value.length == DelegationMemory.VALUE_BYTES) {
             delegations.loadEntry(Index.decode(key), value);
         } else {
@@ -96,53 +100,29 @@ final class VersionMemory {
         }
     }
 
-    private Entry addEntry(Index index, byte[] value, long retentionMillis) {
-        if (entries.isEmpty()) {
-            environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteEntries);
-        }
-        Entry entry = new Entry(value, environment.clock().getRunningMillis() + retentionMillis);
-        entries.put(index, entry);
-        return entry;
-    }
-
-    private void deleteObsoleteEntries() {
-        long nowMillis = environment.clock().getRunningMillis();
-        List<Index> obsoleteIndexes = entries.entrySet().stream()
-                .filter(entry -> entry.getValue().deletionTimeMillis <= nowMillis)
-                .limit(MAX_DELETIONS_PER_SWEEP)
-                .map(Map.Entry::getKey)
-                .toList();
-        for (Index index : obsoleteIndexes) {
-            entries.remove(index);
-            environment.storage().delete(Storage.Table.VERSIONS, index.encode());
-        }
-        if (!entries.isEmpty()) {
-            boolean hasBacklog = obsoleteIndexes.size() == MAX_DELETIONS_PER_SWEEP;
-            environment
-                    .scheduler()
-                    .schedule(
-                            hasBacklog ? BACKLOG_SWEEP_INTERVAL_MILLIS : SWEEP_INTERVAL_MILLIS,
-                            this::deleteObsoleteEntries);
-        }
-    }
-
     /** One identity's memory of one key. */
     final class Slot {
         private final byte[] slotKey;
         private final Index index;
+        private final @Nullable Index identity;
 
-        private Slot(byte[] slotKey) {
-            this.slotKey = slotKey;
+        private Slot(byte[] identitySecret, RecordKey key, @Nullable Index identity) {
+            this.identity = identity;
+            slotKey = environment.crypto().hmac(identitySecret, key.toByteArray());
             index = Index.decode(environment.crypto().hash(slotKey));
         }
 
+        /** Returns whether a version may be saved. No entry is evicted for another, because promise 2 depends on each. */
+        boolean hasCapacity() {
+            return table.hasCapacity(index, identity);
+        }
+
         SeenVersion getHighestVersion() {
-            Entry entry = entries.get(index);
-            if (entry == null) {
+            byte[] value = table.findValue(index);
+            if (value == null) {
                 return SeenVersion.NONE;
             }
-            ByteReader reader =
-                    new ByteReader(applyMask(environment.crypto(), slotKey, entry.value.clone())).skip(Long.BYTES);
+            ByteReader reader = new ByteReader(applyMask(environment.crypto(), slotKey, value)).skip(Long.BYTES);
             return new SeenVersion(VersionStamp.read(reader), reader.readLong());
         }
 
@@ -151,7 +131,7 @@ final class VersionMemory {
             return Math.max(getHighestVersion().stamp().version(), delegations.getMinVersion(slotKey));
         }
 
-        /** Makes {@code record}, which must not be older than the highest version, the durable highest version. */
+        /** Makes {@code record}, which must not be older than the highest version, the durable highest version. Needs {@link #hasCapacity}. */
         void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
             // Both writes start at once, so that concurrent lookups see them and one fsync covers them.
             List<Boolean> outcomes = new ArrayList<>(2);
@@ -211,11 +191,11 @@ final class VersionMemory {
 
         /** Returns the result of {@link NetworkParameters#computeResumeExpiryMillis} for the highest version, or 0. */
         private long getResumeExpiryMillis() {
-            Entry entry = entries.get(index);
-            if (entry == null) {
+            byte[] value = table.findValue(index);
+            if (value == null) {
                 return 0;
             }
-            byte[] value = applyMask(environment.crypto(), slotKey, entry.value.clone());
+            applyMask(environment.crypto(), slotKey, value);
             return Math.abs(
                     new ByteReader(value).skip(value.length - Long.BYTES).readLong());
         }
@@ -260,11 +240,8 @@ final class VersionMemory {
 
         private void saveStamp(
                 SeenVersion version, long resumeExpiryMillis, RecordType type, Storage.WriteCallback callback) {
-            Entry previous = entries.get(index);
-            if (previous != null && previous.durable && getHighestVersion().equals(version)) {
+            if (table.isDurable(index) && getHighestVersion().equals(version)) {
                 callback.handleCompletion(true);
-            } else if (previous == null && isFull()) {
-                callback.handleCompletion(false);
             } else {
                 ByteWriter writer = new ByteWriter(VALUE_BYTES)
                         .writeLong(environment.random().nextLong());
@@ -274,11 +251,7 @@ final class VersionMemory {
                     writer.writeLong(resumeExpiryMillis);
                 }
                 byte[] value = applyMask(environment.crypto(), slotKey, writer.toByteArray());
-                Entry entry = addEntry(index, value, parameters.getRetentionMillis(type));
-                environment.storage().put(Storage.Table.VERSIONS, index.encode(), value, durable -> {
-                    entry.durable = durable;
-                    callback.handleCompletion(durable);
-                });
+                table.putValue(index, identity, value, parameters.getRetentionMillis(type), callback);
             }
         }
     }
@@ -297,17 +270,6 @@ final class VersionMemory {
 
         byte[] encode() {
             return new ByteWriter(INDEX_BYTES).writeLong(high).writeLong(low).toByteArray();
-        }
-    }
-
-    private static final class Entry {
-        final byte[] value;
-        final long deletionTimeMillis;
-        boolean durable;
-
-        Entry(byte[] value, long deletionTimeMillis) {
-            this.value = value;
-            this.deletionTimeMillis = deletionTimeMillis;
         }
     }
 }

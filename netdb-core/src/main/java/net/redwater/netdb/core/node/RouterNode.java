@@ -290,7 +290,7 @@ public final class RouterNode {
         }
         if (clientFactory.isVersionMemoryFull()) {
             problems.add(
-                    "Lookups of further keys fail until older ones expire, because the memory of versions is full.");
+                    "Lookups of further keys are BUSY until older ones expire, because a client identity has filled its share of the memory of versions. Reuse identities, or divide the lookups among more routers.");
         }
         String floodfillProblem = floodfillServer.findProblem();
         if (floodfillProblem != null) {

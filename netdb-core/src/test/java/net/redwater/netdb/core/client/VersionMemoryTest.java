@@ -2,16 +2,20 @@ package net.redwater.netdb.core.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.NetworkClock;
+import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.TestHost;
@@ -23,10 +27,13 @@ class VersionMemoryTest {
     private static final long NOW_MILLIS = 20_000 * DAY_MILLIS;
     private static final long RESUME_MILLIS =
             NOW_MILLIS + TestRecords.PARAMETERS.serviceLifetimeMillis() + TestRecords.PARAMETERS.maxClockSkewMillis();
+    private static final long SERVICE_RETENTION_MILLIS = TestRecords.PARAMETERS.getRetentionMillis(RecordType.SERVICE);
+    private static final long RUN_MILLIS = 61_000;
     private static final byte[] SECRET = new byte[32];
 
     private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
     private final TestHost host = network.addHost();
+    private final List<Cancellable> runTimers = new ArrayList<>();
     private final TestRecords records = new TestRecords("service");
     private final SignedRecord olderKeysRecord = signDelegated(NOW_MILLIS - DAY_MILLIS, 7);
     private final SignedRecord newerKeysRecord = signDelegated(NOW_MILLIS, 7);
@@ -223,6 +230,88 @@ class VersionMemoryTest {
         network.getScheduler().advanceTime(10);
 
         assertThat(rows).isEmpty();
+    }
+
+    @Test
+    void oneIdentityRemembersEveryRecordOfTheLargestNetworkAndLeavesCapacityToOthers() {
+        VersionTable table = new VersionTable(host.getEnvironment(), DAY_MILLIS, VersionTable.MAX_ENTRY_COUNT);
+        VersionMemory.Index identity = new VersionMemory.Index(1, 1);
+        int entryCount = 0;
+        while (table.hasCapacity(new VersionMemory.Index(0, entryCount), identity)) {
+            table.putValue(new VersionMemory.Index(0, entryCount++), identity, new byte[32], DAY_MILLIS, durable -> {});
+        }
+
+        assertThat(entryCount).isEqualTo(240_000);
+        assertThat(table.isFull()).isTrue();
+        assertThat(table.hasCapacity(new VersionMemory.Index(0, 0), identity)).isTrue();
+        assertThat(table.hasCapacity(new VersionMemory.Index(2, 0), new VersionMemory.Index(2, 2)))
+                .isTrue();
+    }
+
+    @Test
+    void fullMemoryStillSavesTheRoutersOwnKeysAndRecoversAfterTheRetention() {
+        VersionMemory memory = new VersionMemory(host.getEnvironment(), TestRecords.PARAMETERS, 1);
+        SignedRecord record = records.signAt(NOW_MILLIS);
+        memory.getLimitedSlot(SECRET, new RecordKey(1, 1, 1, 1)).saveVersion(record, Storage.WriteCallback.NONE);
+        VersionMemory.Slot slot = memory.getLimitedSlot(SECRET, new RecordKey(2, 2, 2, 2));
+
+        assertThat(slot.hasCapacity()).isFalse();
+        assertThat(memory.getSlot(SECRET, new RecordKey(3, 3, 3, 3)).hasCapacity())
+                .isTrue();
+        network.getScheduler().advanceTime(SERVICE_RETENTION_MILLIS + 60_000);
+        assertThat(slot.hasCapacity()).isTrue();
+        assertThat(memory.isFull()).isFalse();
+    }
+
+    @Test
+    void retentionAddsUpAcrossRestartsAndIsNeverShortened() {
+        VersionMemory.Slot slot = loadSlot(createRunEnvironment());
+        slot.saveVersion(records.signAt(NOW_MILLIS), Storage.WriteCallback.NONE);
+
+        assertThat(runWithRestartsUntilDeletion())
+                .isBetween(SERVICE_RETENTION_MILLIS, SERVICE_RETENTION_MILLIS + 4 * RUN_MILLIS);
+    }
+
+    @Test
+    void rowWithoutDeletionTimeLastsOneLongestRetentionAcrossRestarts() {
+        putWithdrawalRowWithoutExpiry(records.signAt(NOW_MILLIS).getStamp());
+        long retentionMillis = TestRecords.PARAMETERS.getMaxRetentionMillis();
+
+        assertThat(runWithRestartsUntilDeletion()).isBetween(retentionMillis, retentionMillis + 4 * RUN_MILLIS);
+    }
+
+    /** Returns the running time until the slot is empty, or a day. */
+    private long runWithRestartsUntilDeletion() {
+        long elapsedMillis = 0;
+        while (elapsedMillis < DAY_MILLIS) {
+            network.getScheduler().advanceTime(10);
+            if (loadSlot(createRunEnvironment()).getHighestVersion().equals(VersionMemory.SeenVersion.NONE)) {
+                break;
+            }
+            network.getScheduler().advanceTime(RUN_MILLIS);
+            elapsedMillis += RUN_MILLIS;
+        }
+        return elapsedMillis;
+    }
+
+    /** Returns an environment whose timers end when the next one is created, as at a restart. */
+    private Environment createRunEnvironment() {
+        runTimers.forEach(Cancellable::cancel);
+        runTimers.clear();
+        Environment base = host.getEnvironment();
+        Scheduler scheduler = (delayMillis, task) -> {
+            Cancellable timer = base.scheduler().schedule(delayMillis, task);
+            runTimers.add(timer);
+            return timer;
+        };
+        return new Environment(
+                base.clock(),
+                scheduler,
+                base.random(),
+                base.crypto(),
+                base.transport(),
+                base.storage(),
+                base.metrics());
     }
 
     private VersionMemory.Slot loadSlot(Environment environment) {
