@@ -25,8 +25,15 @@ and `RouterResources` treats that failure as fatal. The router here is no floodf
 
 ## Test
 
-`FullDiskStartTest`. Mounting a file system needs privileges, so it prevents the allocation with dangling links. A fix must also be checked on a full disk.
+`FullDiskStartTest`. Mounting a file system needs privileges, so it prevents the allocation with dangling links.
 
 ## Fix
 
-No fix yet.
+If the `-shm` file cannot be allocated, SQLite keeps that index in memory (`vfs=unix-excl`). If neither the temporary directory nor the data directory
+takes SQLite's native library, `/dev/shm` does.
+
+A reserve file that the start deletes was rejected: where a file system reserves blocks for root, freed space need not become available.
+
+## Cost
+
+Until the next restart, no other process can open those databases.

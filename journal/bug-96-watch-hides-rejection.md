@@ -19,6 +19,8 @@ an outage, although the router is healthy.
 **Cause.** `WatchState.acceptResult` takes every `Failure` after another for no change, although `Rejected` is an answer of the
 replicas and `Unavailable` is none.
 
-**Test.** `WatchRejectionTest.deliversRejectionAfterAnOutage`, marked `@KnownIssue`.
+**Test.** `WatchRejectionTest.deliversRejectionAfterAnOutage`.
 
-**Fix.** None yet.
+**Fix.** A change to or from `Rejected` is delivered.
+
+**Cost.** None.
