@@ -35,7 +35,18 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>scenarios/**</include>
+        <!-- The documents link to these. -->
+        <include>CONTRIBUTING.md</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>packaging/prometheus/**</include>
+        <include>tools/**</include>
       </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/.mypy_cache/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>
