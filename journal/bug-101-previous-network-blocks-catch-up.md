@@ -37,4 +37,15 @@ this client has seen", in 4 of 4 lookups.
 
 ## Fix
 
-No fix yet.
+`Reconciler` ignores a record of another network, and goes on with the session. Skipping its key, as for a future-dated record, would leave the key's
+region in its gap and the floodfill unhealthy. That is not needed: routing keys derive from the `network_id`, so no reader of this network asks for that key.
+A liar gains nothing, since it could as well send no record.
+
+Deleting such rows at the start was rejected without a trial: one start with the wrong network file would erase acknowledged records. They are deleted
+after their retention, like any other.
+
+The reader's version memory is unchanged. It gives `UNAVAILABLE` in place of `NOT_FOUND` until the record that it saw has expired or is published again.
+
+## Cost
+
+Each catch-up fetches those records from every peer that holds them, for at most one retention.

@@ -335,6 +335,11 @@ final class Reconciler {
                 records.put(version.routingKey(), new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis));
             } catch (InvalidRecordException exception) {
                 RejectionReason reason = exception.getReason();
+                if (reason == RejectionReason.WRONG_NETWORK) {
+                    // The peer has kept it from a previous network. Routing keys derive from the network ID, so no
+                    // reader asks for this one, and no gap depends on it.
+                    return;
+                }
                 if (reason != RejectionReason.FUTURE_DATED
                         && reason != RejectionReason.LIFETIME_TOO_LONG
                         && reason != RejectionReason.WRONG_KEY) {

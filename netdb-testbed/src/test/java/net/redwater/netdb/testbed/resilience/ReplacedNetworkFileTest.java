@@ -48,7 +48,6 @@ class ReplacedNetworkFileTest {
     }
 
     @Test
-    @KnownIssue(bug = "101", failure = "catching up with the other replicas")
     void recordsOfThePreviousNetworkDoNotBlockCatchUp() {
         NetworkDefinition definition = restartRouters(parameters.networkId() + 1, parameters.serviceLifetimeMillis());
         SimulatedRouter floodfill = network.getRouter(0);
