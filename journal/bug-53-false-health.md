@@ -1,4 +1,4 @@
-# Bug 53: a router was healthy while its service was dead or its disk stalled (partly fixed)
+# Bug 53: a router was healthy while its service was dead, its disk stalled or it refused stores
 
 **Found by** the model testers who reproduced the known limits, on router processes.
 
@@ -12,10 +12,11 @@ that the delegation had left.
 in the last 5 s of its delegation, and an expired delegation is retried only every 24 s. A first attempt, a minimum interval of about 1 s,
 only lowered the publishes of `DelegationExpiryTest` from 11 to 8.
 
-**Still open.** A restarted floodfill is healthy once it has caught up, but refuses stores until its poll 4.5 s after the first. No fix was
-tried.
+**Refused stores.** A restarted floodfill was healthy once it had caught up, but refused stores until its poll 4.5 s after the first. Health and
+`StoreHandler` now share one condition, so a listed floodfill is unhealthy whenever it refuses stores for want of a poll.
 
-**Tests.** `ServiceRegistryTest.registrationThatCannotBePublishedIsAProblemUntilItIsRemoved`, `SqliteDatabaseTest.reportsStalledCommit` and
-`DelegationExpiryTest`. `RestartHealthTest` is expected to fail.
+**Tests.** `ServiceRegistryTest.registrationThatCannotBePublishedIsAProblemUntilItIsRemoved`, `SqliteDatabaseTest.reportsStalledCommit`,
+`DelegationExpiryTest` and `RestartHealthTest`.
 
-**Cost.** One dead registration makes the whole router unhealthy until it is renewed or unregistered.
+**Cost.** One dead registration makes the whole router unhealthy until it is renewed or unregistered. A restarted floodfill is healthy
+only after that second poll.

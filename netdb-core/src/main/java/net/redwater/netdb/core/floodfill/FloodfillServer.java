@@ -103,9 +103,16 @@ public final class FloodfillServer implements RequestHandler {
         return replica == null ? OptionalLong.empty() : replica.store.findLatestPublishTimeMillis();
     }
 
-    /** Returns why the floodfill refuses lookups for some of its keys, as a sentence for its operator. */
+    /** Returns why the floodfill refuses lookups or stores for some of its keys, as a sentence for its operator. */
     public @Nullable String findProblem() {
-        return replica == null ? null : replica.readinessTracker.findProblem();
+        if (replica == null) {
+            return null;
+        }
+        String catchUpProblem = replica.readinessTracker.findProblem();
+        if (catchUpProblem == null && replica.placement.isAwaitingPoll()) {
+            return "This floodfill refuses stores until a poll confirms that the other floodfills still list it.";
+        }
+        return catchUpProblem;
     }
 
     private void handleMembershipChange() {
@@ -157,6 +164,7 @@ public final class FloodfillServer implements RequestHandler {
                 loadControl::getCongestionMillis);
         return new Replica(
                 store,
+                placement,
                 readinessTracker,
                 new LookupHandler(environment, store, readinessTracker, placement, referralPolicy, attester),
                 new ProxyServer(
@@ -174,6 +182,7 @@ public final class FloodfillServer implements RequestHandler {
 
     private record Replica(
             RecordStore store,
+            Placement placement,
             ReadinessTracker readinessTracker,
             LookupHandler lookupHandler,
             ProxyServer proxyServer,

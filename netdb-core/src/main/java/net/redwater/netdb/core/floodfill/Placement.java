@@ -47,10 +47,20 @@ final class Placement {
      */
     boolean isLeaving() {
         List<FloodfillTable> writeTables = membership.getWriteTables();
-        return !membership.isWritable()
+        return isListingUnconfirmed()
                 || membership.isOptedOut()
-                || membership.isRemovalUnsettled()
                 || !writeTables.get(writeTables.size() - 1).contains(routerKey);
+    }
+
+    /** Returns whether this floodfill is listed and volunteers, but {@link #isLeaving} holds until a later poll. */
+    boolean isAwaitingPoll() {
+        return isListingUnconfirmed()
+                && !membership.isOptedOut()
+                && membership.getTable().contains(routerKey);
+    }
+
+    private boolean isListingUnconfirmed() {
+        return !membership.isWritable() || membership.isRemovalUnsettled();
     }
 
     /**

@@ -7,12 +7,10 @@ import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class RestartHealthTest {
     @Test
-    @KnownIssue(bug = "53", failure = "duration of a publish once all routers are healthy")
     void restartedFloodfillsAcceptStoresOnceTheyAreHealthy() {
         SimulatedNetwork network = SimulatedNetwork.builder().start();
         SimulatedRouter host = network.getRouter(20);
