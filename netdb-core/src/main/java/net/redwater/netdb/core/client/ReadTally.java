@@ -174,7 +174,7 @@ final class ReadTally {
         return replies.findReply(replica) instanceof DirectoryReply.Answer answer
                         && isTimeShared(answer)
                         && isBacked(answer)
-                ? answer.groupMask()
+                ? answer.getGroupMask(target.getRecordType())
                 : 0;
     }
 

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.directory;
 
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -35,24 +36,36 @@ public sealed interface DirectoryReply {
      * The newest version that the replica holds durably, or {@link VersionStamp#NONE}.
      *
      * @param groupMask the key's groups in which the replica is ready, or none if its table has expired; see {@link ReplicaGroups#isAnswerCounted}
+     * @param servicesOnly whether the replica may lack a router's record, so that the answer counts only for a service
      * @param timeMillis the replica's wall time, which the constructor truncates to seconds modulo 24 days
      * @param newHotKeys the keys that have become hot since some routers last polled; an attestation has none
      */
-    record Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis, HotKeyList newHotKeys)
+    record Answer(
+            VersionStamp stamp,
+            int groupMask,
+            boolean servicesOnly,
+            Referral referral,
+            long timeMillis,
+            HotKeyList newHotKeys)
             implements DirectoryReply {
         /** A flag, the mask and the time. With 3 bytes, the 7 answers to a lookup of a missing key still fit a small cell. */
         public static final int HEADER_BYTES = 3;
 
-        private static final int FLAG = 0x80;
+        /** Clear in an answer for services only. Its group mask is not 0, so its first byte still exceeds every other reply's code. */
+        private static final int ALL_TYPES_FLAG = 0x80;
+
         private static final int TIME_BITS = 21;
         private static final long TIME_PERIOD_MILLIS = 1000L << TIME_BITS;
 
         public Answer {
+            if (servicesOnly && groupMask == 0) {
+                throw new IllegalArgumentException("groupMask is 0, expected 1 to 3 in an answer for services only");
+            }
             timeMillis = Math.floorMod(timeMillis, TIME_PERIOD_MILLIS) / 1000 * 1000;
         }
 
         public Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis) {
-            this(stamp, groupMask, referral, timeMillis, HotKeyList.EMPTY);
+            this(stamp, groupMask, false, referral, timeMillis, HotKeyList.EMPTY);
         }
 
         /** Creates an answer that counts in both groups. */
@@ -68,13 +81,14 @@ public sealed interface DirectoryReply {
         }
 
         private static Answer read(int code, ByteReader reader) {
-            if (code < FLAG) {
+            if (code << Short.SIZE >> TIME_BITS == 0) {
                 throw new MalformedMessageException("unknown reply code " + code);
             }
-            int header = (code - FLAG) << Short.SIZE | reader.readU16();
+            int header = (code & ~ALL_TYPES_FLAG) << Short.SIZE | reader.readU16();
             return new Answer(
                     reader.getRemaining() < VersionStamp.BYTES ? VersionStamp.NONE : VersionStamp.read(reader),
                     header >> TIME_BITS,
+                    (code & ALL_TYPES_FLAG) == 0,
                     reader.getRemaining() % HotKeyList.ENTRY_BYTES == Referral.BYTES
                             ? Referral.read(reader)
                             : Referral.NONE,
@@ -89,8 +103,13 @@ public sealed interface DirectoryReply {
                     <= endMillis + skewMillis;
         }
 
+        /** Returns the groups in which the answer counts for a key of {@code recordType}. */
+        public int getGroupMask(RecordType recordType) {
+            return servicesOnly && recordType != RecordType.SERVICE ? 0 : groupMask;
+        }
+
         public Answer withNewHotKeys(HotKeyList keys) {
-            return new Answer(stamp, groupMask, referral, timeMillis, keys);
+            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, keys);
         }
 
         /** Writes the fields that an attestation signs, also those that {@link #encode} omits. */
@@ -101,7 +120,8 @@ public sealed interface DirectoryReply {
 
         private ByteWriter writeHeader(ByteWriter writer) {
             int header = groupMask << TIME_BITS | (int) (timeMillis / 1000);
-            return writer.writeU8(FLAG | header >> Short.SIZE).writeU16(header & 0xffff);
+            return writer.writeU8((servicesOnly ? 0 : ALL_TYPES_FLAG) | header >> Short.SIZE)
+                    .writeU16(header & 0xffff);
         }
 
         @Override

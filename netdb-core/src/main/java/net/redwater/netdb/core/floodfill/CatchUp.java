@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -111,7 +112,7 @@ final class CatchUp {
         if (record != null) {
             RecordHeader header = record.getHeader();
             long ageMillis = nowMillis - gap.startMillis();
-            if (nowMillis >= getExpiryMillis(gap, parameters.getRetentionMillis(header.type()))
+            if (hasRetentionPassed(gap, header.type())
                     || CatchUpRules.supersedesEarlierSaves(
                             header,
                             publishMillisByKey.getOrDefault(routingKey, Long.MIN_VALUE) >= gap.startMillis(),
@@ -121,6 +122,11 @@ final class CatchUp {
         }
         // A full store leaves out single keys of a region.
         return hasSkippedKeys && evaluatorFactory.get().isClosed(gap, KeyRegion.of(routingKey), nowMillis);
+    }
+
+    /** Returns whether every version of {@code recordType} that {@code gap} may lack has expired. */
+    boolean hasRetentionPassed(Gap gap, RecordType recordType) {
+        return clock.getMonotonicMillis() >= getExpiryMillis(gap, parameters.getRetentionMillis(recordType));
     }
 
     void requestSessions() {

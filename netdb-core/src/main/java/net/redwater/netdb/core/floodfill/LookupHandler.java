@@ -7,6 +7,7 @@ import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Clock;
@@ -85,9 +86,9 @@ final class LookupHandler {
             @Nullable SignedRecord record,
             Referral referral,
             Function<DirectoryReply.Answer, byte[]> encoder) {
-        int readyGroupMask = readinessTracker.getReadyGroupMask(query.routingKey(), record);
+        ReadinessTracker.Readiness readiness = readinessTracker.getReadiness(query.routingKey(), record);
         // An answer in no group counts for nothing, but gives the reader a last known record.
-        if (readyGroupMask == 0 && (record == null || !placement.isTableExpired())) {
+        if (readiness.groupMask() == 0 && (record == null || !placement.isTableExpired())) {
             notReadyCounter.increment();
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
@@ -97,7 +98,13 @@ final class LookupHandler {
         }
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         request.reply(
-                encoder.apply(new DirectoryReply.Answer(stamp, readyGroupMask, referral, clock.getWallTimeMillis())),
+                encoder.apply(new DirectoryReply.Answer(
+                        stamp,
+                        readiness.groupMask(),
+                        readiness.servicesOnly(),
+                        referral,
+                        clock.getWallTimeMillis(),
+                        HotKeyList.EMPTY)),
                 record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 }

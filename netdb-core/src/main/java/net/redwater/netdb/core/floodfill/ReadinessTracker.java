@@ -11,6 +11,7 @@ import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -77,6 +78,14 @@ final class ReadinessTracker {
 
     private record RetiredRange(ReplicaRange range, long endMillis) {}
 
+    /**
+     * @param groupMask the groups of a key in which an answer counts; 0 means NOT_READY
+     * @param servicesOnly whether it counts only if the key is a service's, which a routing key does not show
+     */
+    record Readiness(int groupMask, boolean servicesOnly) {
+        static final Readiness NONE = new Readiness(0, false);
+    }
+
     ReadinessTracker(
             Environment environment,
             NetworkParameters parameters,
@@ -104,29 +113,34 @@ final class ReadinessTracker {
         diskVerifier.setListener(this::handlePeerNews);
     }
 
-    /** Returns the groups of {@code routingKey} in which an answer with {@code record} counts; 0 means NOT_READY. */
-    int getReadyGroupMask(RoutingKey routingKey, @Nullable SignedRecord record) {
+    /** Returns how an answer for {@code routingKey} with {@code record} counts. */
+    Readiness getReadiness(RoutingKey routingKey, @Nullable SignedRecord record) {
         if (!membership.isReadable()) {
-            return 0;
+            return Readiness.NONE;
         }
         if (!isDiskUsable()) {
             table.getReplicas(routingKey).getMembers().stream()
                     .map(Contact::getPosition)
                     .filter(position -> !diskVerifier.hasHeard(position))
                     .forEach(position -> antiEntropy.expediteRetry(position, processStartMillis));
-            return 0;
+            return Readiness.NONE;
         }
         KeyRegion key = KeyRegion.of(routingKey);
         int groupMask = Coverage.getGroupMask(coverage.ranges(), key);
+        int routerGapMask = 0;
         for (Gap gap : state.gaps) {
             if ((groupMask & gap.groupMask()) != 0
                     && gap.region().intersects(key)
                     && !catchUp.isKeyRecovered(gap, routingKey, record)) {
-                groupMask &= ~gap.groupMask();
+                if (record == null && catchUp.hasRetentionPassed(gap, RecordType.SERVICE)) {
+                    routerGapMask |= gap.groupMask();
+                } else {
+                    groupMask &= ~gap.groupMask();
+                }
                 catchUp.expediteSessions(gap);
             }
         }
-        return groupMask;
+        return new Readiness(groupMask, (groupMask & routerGapMask) != 0);
     }
 
     /**

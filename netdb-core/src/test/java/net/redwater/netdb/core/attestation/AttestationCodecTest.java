@@ -14,6 +14,7 @@ import net.jqwik.api.Property;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -86,8 +87,10 @@ class AttestationCodecTest {
                 new DirectoryReply.Answer(
                         new VersionStamp(random.nextLong(), random.nextLong()),
                         random.nextInt(1, 4),
+                        random.nextBoolean(),
                         new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101)),
-                        random.nextLong()),
+                        random.nextLong(),
+                        HotKeyList.EMPTY),
                 generateBytes(random, CryptoSuite.KEY_BYTES),
                 generateBytes(random, CryptoSuite.SIGNATURE_BYTES));
     }

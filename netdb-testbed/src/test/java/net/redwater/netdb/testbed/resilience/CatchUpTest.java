@@ -8,13 +8,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
@@ -158,6 +162,34 @@ class CatchUpTest {
         assertThat(publisher.publish(service, body)).isInstanceOf(OperationResult.Unavailable.class);
         network.advanceTime(13 * 60_000);
         assertSaved(publisher, service, body);
+        assertFound(reader, service, body);
+    }
+
+    /** No replica holds either key, and a routing key does not show the type of its record. */
+    @Test
+    void successorsWithoutASourceTakeANewServiceButDenyNoRouterAfterTheServiceRetention() {
+        startNetwork(40);
+        RecordKey routerKey = network.getRouters().subList(42, 52).stream()
+                .map(router -> router.getIdentity().key())
+                .filter(key -> reader.getNode().getReplicas(key).getMembers().size() <= 13)
+                .findFirst()
+                .orElseThrow();
+        ReplicaGroups groups = reader.getNode().getReplicas(routerKey);
+        do {
+            service = network.createService();
+        } while (!Set.copyOf(getReplicas()).equals(Set.copyOf(network.resolveContacts(groups.getMembers()))));
+        network.getRouters().stream()
+                .filter(router -> router.getIdentity().key().equals(routerKey))
+                .forEach(SimulatedRouter::crash);
+        getReplicas().forEach(SimulatedRouter::crash);
+        assertUnavailableFor(200_000);
+        network.advanceTime(network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE));
+
+        assertThat(reader.lookup(routerKey)).isInstanceOf(OperationResult.Unavailable.class);
+        ServiceRecord body = network.createRecord();
+        assertThat(network.awaitResult(callback ->
+                        publisher.getPublisher(service).publishService(body, ReaderPolicy.KEEP_RESTRICTION, callback)))
+                .isInstanceOf(OperationResult.Saved.class);
         assertFound(reader, service, body);
     }
 

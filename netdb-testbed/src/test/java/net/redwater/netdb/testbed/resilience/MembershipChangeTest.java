@@ -131,7 +131,6 @@ class MembershipChangeTest {
     }
 
     @Test
-    @KnownIssue(bug = "27", failure = "lookup after the service retention")
     void replicasWithoutASourceAnswerForAServiceAfterTheServiceRetention() {
         NetworkParameters parameters = new NetworkParameters(1, 1000, 40_000, 3_600_000, 5000, false);
         SimulatedNetwork network = SimulatedNetwork.builder()
