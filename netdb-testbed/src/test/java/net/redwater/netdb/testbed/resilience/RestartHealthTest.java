@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class RestartHealthTest {
     @Test
     void restartedFloodfillsAcceptStoresOnceTheyAreHealthy() {
-        SimulatedNetwork network = SimulatedNetwork.builder().linkRttMillis(2, 4).start();
+        SimulatedNetwork network =
+                SimulatedNetwork.builder().linkRttMillis(2, 4).start();
         SimulatedRouter host = network.getRouter(20);
         ServiceIdentity service = network.createService();
         DirectoryAssertions.assertSaved(host, service, network.createRecord());
