@@ -28,8 +28,13 @@ The tester of bug 30 had predicted both from reading.
 
 ## Test
 
-`IdentityReplacementTest`.
+`IdentityReplacementTest`, and `ReaderGuardTest.rowWithoutTheStoredIndexKeyOutlastsTheIdentityAfterOneStart`.
 
 ## Fix
 
-No fix yet.
+The key of the indexes is stored with the first restriction, and at the first start with existing ones. A new identity still gets new client identities, with an empty
+memory of versions; keeping those would need the router's seed in `state.db`.
+
+## Cost
+
+One row. `state.db` and a restricted service's address now show, without `identity.key`, that the router has hosted it.

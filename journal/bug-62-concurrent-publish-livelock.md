@@ -12,11 +12,12 @@ A saved store that awaited a second tunnel discarded its save when it was shown 
 
 ## Fix
 
-In part: a single publish of a public record keeps its save.
+A single call keeps its save if the later record cannot undo it: any record after a public one, a record with exactly the same readers after a restricted one, and a
+withdrawal after a withdrawal.
 
 ## Test
 
-`ConcurrentCallsTest`, in which the restricted case is expected to fail.
+`ConcurrentCallsTest`.
 
 ## Cost
 
@@ -24,4 +25,5 @@ None known.
 
 ## Failed attempts and limits
 
-Withdrawals, restricted records and registrations still sign again: a concurrent call must not override a removal or a primary that reports `SAVED`.
+A registration still signs again, since a primary that reports `SAVED` must not leave another host's record live until its next renewal. Several primaries of one
+service are unsupported, and can still fail each other's publishes; each retries after a random delay.

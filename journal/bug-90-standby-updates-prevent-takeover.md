@@ -22,6 +22,9 @@ suffices for that result: on loopback, 270 of 1,736 random, partly overlapping c
 The new coordinator starts another check. Only the result or the failure of a check starts a takeover, so none happens while updates
 are closer together than one lookup takes. From the code, `register` with the same key takes the same path.
 
-**Test.** `FrequentUpdateTest.frequentlyUpdatedStandbyTakesOver`, marked `@KnownIssue`.
+**Test.** `FrequentUpdateTest.frequentlyUpdatedStandbyTakesOver`.
 
-**Fix.** None yet.
+**Fix.** A standby's new coordinator keeps the takeover time and the first checks of those that it replaces. Whichever check ends publishes the latest record, and
+its save completes the earlier calls.
+
+**Cost.** Overlapping updates of a standby each keep their lookup.

@@ -22,6 +22,9 @@ with an unchanged list is rejected in the same way.
 widening. `ReaderGuard.handleObservedRecord` sets `observedRestriction` from it, although this publisher has signed a newer, wider
 version whose store is in progress.
 
-**Test.** `FrequentUpdateTest.removalThatOverlapsAWideningIsSaved`, marked `@KnownIssue`.
+**Test.** `FrequentUpdateTest.removalThatOverlapsAWideningIsSaved`.
 
-**Fix.** None yet.
+**Fix.** A call that only an unsaved widening permits waits in the queue for that call's result. A lookup that shows a record which this publisher has since replaced
+by a saved one no longer narrows the remembered readers.
+
+**Cost.** Such a call waits for one save.

@@ -21,6 +21,9 @@ Found by a model tester at commit 0f8ccf8b.
 `PublisherTable.acquirePublisher` closes an idle publisher of another key, and `CheckedPublishQueue.close` fails the calls that wait
 for their lookup.
 
-**Test.** `PublishCallIsolationTest.retiredKeyDoesNotCancelThePublishOfTheCurrentKey`, marked `@KnownIssue`.
+**Test.** `PublishCallIsolationTest.retiredKeyDoesNotCancelThePublishOfTheCurrentKey`.
 
-**Fix.** None yet.
+**Fix.** `PublisherTable` hands the previous key's publisher over and closes it only after its calls. Those stop signing when a later call signs (`EarlierCalls`), which a
+rejected call never does.
+
+**Cost.** The previous key's tunnels last until its calls end.

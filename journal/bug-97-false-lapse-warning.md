@@ -19,6 +19,8 @@ expiry.
 **Cause.** `Republisher.publishRecord` calls `handleSave` only if no later update has replaced the publication. Otherwise the warning
 timer of an older version stays scheduled.
 
-**Test.** `FrequentUpdateTest.savedUpdatesCauseNoLapseWarning`, marked `@KnownIssue`.
+**Test.** `FrequentUpdateTest.savedUpdatesCauseNoLapseWarning`.
 
-**Fix.** None yet.
+**Fix.** Every save moves the warning, also that of a replaced publication.
+
+**Cost.** None known.

@@ -11,7 +11,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ClientKeyFile;
 import net.redwater.netdb.router.config.ServiceKeyFile;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class IdentityReplacementTest {
     @Test
-    @KnownIssue(bug = "106", failure = "publish without the list")
     void restrictionOutlastsTheIdentity(@TempDir Path directory) throws IOException {
         ServiceIdentity service = ServiceKeyFile.create(directory.resolve("service.key"));
         ServiceRecord restrictedRecord =

@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -97,6 +98,39 @@ class StateCorruptionTest {
                             || !reader.getStatus().join().isHealthy())
                     .as("lookup after the corruption is %s, expected Found or an unhealthy router", result)
                     .isTrue();
+        }
+    }
+
+    @Test
+    void corruptRestrictionKeepsItsServicePrivate() throws Exception {
+        ServiceIdentity service = ServiceKeyFile.create(directory.resolve("private.key"));
+        ServiceRecord restrictedRecord = RECORD.withAuthorizedClients(List.of());
+        // The record is saved in another network, so that no lookup can restore the row.
+        try (LoopbackNetwork otherNetwork = new LoopbackNetwork(Files.createDirectory(directory.resolve("other")));
+                Router router = otherNetwork.startRouter("private")) {
+            LoopbackNetwork.waitForResult(
+                    "the record is saved",
+                    () -> router.publishOnce(service, restrictedRecord),
+                    PublishResult.Saved.class::isInstance);
+        }
+        network.startRouter("private").close();
+        copyRestrictions(directory.resolve("other/private/state.db"), directory.resolve("private/state.db"));
+        flipBit("private", "table_name = 'RESTRICTIONS' AND length(key) = 32", "value", 0);
+
+        try (Router router = network.startRouter("private")) {
+            LoopbackNetwork.waitForResult(
+                    "the publish is rejected", () -> router.publishOnce(service, RECORD), result -> {
+                        assertThat(result).as("publish without the list").isNotInstanceOf(PublishResult.Saved.class);
+                        return result instanceof Failure.Rejected;
+                    });
+        }
+    }
+
+    private static void copyRestrictions(Path source, Path target) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + target);
+                Statement statement = connection.createStatement()) {
+            statement.execute("ATTACH '" + source + "' AS source");
+            statement.execute("INSERT INTO entries SELECT * FROM source.entries WHERE table_name = 'RESTRICTIONS'");
         }
     }
 

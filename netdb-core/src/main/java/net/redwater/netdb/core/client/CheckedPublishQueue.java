@@ -38,7 +38,7 @@ final class CheckedPublishQueue {
      */
     Cancellable submitChecked(
             Publish publish, Consumer<RecordProbe.@Nullable Version> starter, Consumer<OperationResult> callback) {
-        Call call = new Call(callback, publish);
+        Call call = new Call(publish, starter, callback);
         call.check = probe.findNewestVersion(
                 version -> call.setStarter(() -> starter.accept(version)),
                 failure -> call.setStarter(() -> {
@@ -53,8 +53,9 @@ final class CheckedPublishQueue {
                     }
                 }));
         long lifetimeMillis = context.network().parameters().serviceLifetimeMillis();
-        call.checkTimer = context.schedule(
-                Math.min(MAX_OPTIONAL_CHECK_MILLIS, lifetimeMillis / LIFETIME_PER_OPTIONAL_CHECK), () -> {
+        long renewalCheckMillis = Math.min(MAX_OPTIONAL_CHECK_MILLIS, lifetimeMillis / LIFETIME_PER_OPTIONAL_CHECK);
+        call.checkTimer =
+                context.schedule(publish.isWithdrawal() ? MAX_OPTIONAL_CHECK_MILLIS : renewalCheckMillis, () -> {
                     if (publish.mayStopWaitingForLookup()) {
                         call.setStarter(() -> starter.accept(null));
                     }
@@ -62,19 +63,13 @@ final class CheckedPublishQueue {
         return call;
     }
 
-    /** Starts {@code publish} without a lookup, once the earlier calls have started. */
-    Cancellable submitUnchecked(Publish publish) {
-        Call call = new Call(null, publish);
-        call.setStarter(publish::start);
-        return call;
-    }
-
-    /** Fails the calls that wait for a lookup, which could otherwise supersede a later publisher's record, and starts the rest. */
+    /** Fails the waiting publishes, which could otherwise supersede a later publisher's record, and starts the withdrawals. */
     void close() {
         List<Call> remainingCalls = List.copyOf(calls);
         calls.clear();
         for (Call call : remainingCalls) {
-            if (call.closeCallback == null) {
+            if (call.publish.isWithdrawal()) {
+                call.setStarter(() -> call.lookupCallback.accept(null));
                 Objects.requireNonNull(call.starter).run();
             } else {
                 call.closeCallback.accept(new OperationResult.Unavailable("the publication was closed"));
@@ -118,15 +113,18 @@ final class CheckedPublishQueue {
     }
 
     private final class Call implements Cancellable {
-        /** Null if the call needs no lookup. */
-        private final @Nullable Consumer<OperationResult> closeCallback;
-
+        private final Consumer<RecordProbe.@Nullable Version> lookupCallback;
+        private final Consumer<OperationResult> closeCallback;
         private final Publish publish;
         private Cancellable check = Cancellable.NONE;
         private Cancellable checkTimer = Cancellable.NONE;
         private @Nullable Runnable starter;
 
-        Call(@Nullable Consumer<OperationResult> closeCallback, Publish publish) {
+        Call(
+                Publish publish,
+                Consumer<RecordProbe.@Nullable Version> lookupCallback,
+                Consumer<OperationResult> closeCallback) {
+            this.lookupCallback = lookupCallback;
             this.publish = publish;
             this.closeCallback = closeCallback;
             calls.add(this);

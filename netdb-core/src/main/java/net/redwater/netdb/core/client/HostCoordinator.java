@@ -94,6 +94,9 @@ final class HostCoordinator implements PublicationListener {
 
     private long sequenceNumber;
 
+    /** Until this wall time, the replicas still hold any change of readers that this host has not seen. */
+    private long readersKnownUntilMillis = Long.MIN_VALUE;
+
     /** The replaced coordinators of a standby whose first check continues, oldest first. */
     private Queue<HostCoordinator> predecessors = new ArrayDeque<>();
 
@@ -128,6 +131,7 @@ final class HostCoordinator implements PublicationListener {
             replaceCoordinator(previous);
             takeoverMillis = previous.takeoverMillis;
             active = previous.active;
+            readersKnownUntilMillis = previous.readersKnownUntilMillis;
             sequenceNumber = previous.sequenceNumber + 1;
         }
         if (role == HostRole.PRIMARY || republisher.isRunning()) {
@@ -197,6 +201,7 @@ final class HostCoordinator implements PublicationListener {
             while (!replaced.isEmpty() && replaced.element().sequenceNumber < sequenceNumber) {
                 replaced.remove().endWithResult(result);
             }
+            latestCoordinator.get().readersKnownUntilMillis = getWallTimeMillis() + lifetimeMillis;
             active = true;
             policy = ReaderPolicy.KEEP_RESTRICTION;
             blockedByRestriction = false;
@@ -263,8 +268,8 @@ final class HostCoordinator implements PublicationListener {
             // By the takeover, the permission could readmit a client that was removed after it was given.
             policy = ReaderPolicy.KEEP_RESTRICTION;
         }
-        blockedByRestriction =
-                policy == ReaderPolicy.KEEP_RESTRICTION && readers.isWidenedBy(record.authorizedClients());
+        blockedByRestriction = !confirmReaders(version)
+                || (policy == ReaderPolicy.KEEP_RESTRICTION && readers.isWidenedBy(record.authorizedClients()));
         if (blockedByRestriction) {
             handleResult(READERS_WIDENED);
         } else if (waiting) {
@@ -273,6 +278,20 @@ final class HostCoordinator implements PublicationListener {
             startPublishing();
         }
         scheduleStandbyCheck();
+    }
+
+    /** Returns false if the network may have deleted the removal of a client before this host could see it, and the call permits no widening. */
+    private boolean confirmReaders(RecordProbe.Version version) {
+        long nowMillis = getWallTimeMillis();
+        SignedRecord shownRecord = version.record();
+        boolean areReadersKnown = nowMillis < readersKnownUntilMillis
+                || !readers.isRestricted()
+                || (shownRecord != null
+                        && context.network().parameters().isRetained(shownRecord.getHeader(), nowMillis));
+        if (areReadersKnown) {
+            readersKnownUntilMillis = nowMillis + lifetimeMillis;
+        }
+        return areReadersKnown || policy == ReaderPolicy.WIDEN;
     }
 
     /** A version that this host has signed but not saved may be higher, and must not hide the other host. */
@@ -306,7 +325,8 @@ final class HostCoordinator implements PublicationListener {
             handlePublishCheck(version);
             return true;
         }
-        if (!isOtherHostsVersion(version) || getWallTimeMillis() >= computeTakeoverMillis(version)) {
+        if (confirmReaders(version)
+                && (!isOtherHostsVersion(version) || getWallTimeMillis() >= computeTakeoverMillis(version))) {
             return true;
         }
         if (!stopped) {

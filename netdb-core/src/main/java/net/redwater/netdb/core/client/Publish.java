@@ -11,8 +11,10 @@ import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.WithdrawalCodec;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -126,14 +128,11 @@ final class Publish implements PublishOperation.Draft {
         arrivalMillis = context.environment().clock().getRunningMillis();
     }
 
-    /** Starts a service's call after its earlier ones and, unless it is a withdrawal, after a lookup. */
+    /** Starts a service's call after its earlier ones and a lookup. */
     void enqueue(RoleCheck newRoleCheck) {
         roleCheck = newRoleCheck;
         checked = true;
-        CheckedPublishQueue queue = getHost().queue();
-        queueEntry = body == null
-                ? queue.submitUnchecked(this)
-                : queue.submitChecked(this, this::handleLookup, this::finish);
+        queueEntry = getHost().queue().submitChecked(this, this::handleLookup, this::finish);
     }
 
     void start() {
@@ -169,6 +168,10 @@ final class Publish implements PublishOperation.Draft {
         return signedVersion;
     }
 
+    boolean isWithdrawal() {
+        return body == null;
+    }
+
     boolean isHosted() {
         return !roleCheck.equals(RoleCheck.NONE);
     }
@@ -189,23 +192,36 @@ final class Publish implements PublishOperation.Draft {
                 : failure;
     }
 
-    /** A withdrawal, a list of clients and a host's role must not be overridden by a concurrent call that did not know of them. */
+    /** A withdrawal, a removal of readers and a host's role must not be overridden by a concurrent call that did not know of them. */
     @Override
-    public boolean mayYieldToLaterRecord() {
-        return checked && !isHosted() && body != null && clients == null;
+    public boolean mayYieldToLaterRecord(SignedRecord laterRecord) {
+        if (!checked || isHosted()) {
+            return false;
+        }
+        if (body == null) {
+            // Equal sizes show that both or neither have a restriction.
+            return laterRecord.isWithdrawal() && laterRecord.getBody().length == encodedBody.length;
+        }
+        return clients == null || (!marginPending && getHost().readers().hasExactReaders(laterRecord, clients));
     }
 
     @Override
     public boolean mayBeRefused() {
-        return lookupFailed;
+        return lookupFailed && body != null;
     }
 
     @Override
     public SignedRecord signRecord() {
-        return recordSignature(
-                body == null
-                        ? signer.signWithdrawal(arrivalMillis)
-                        : signer.signRecord(encodedBody, mayRemoveReaders()));
+        if (body != null) {
+            return recordSignature(signer.signRecord(encodedBody, mayRemoveReaders()));
+        }
+        if (parts.owner() instanceof ServiceIdentity service) {
+            encodedBody = WithdrawalCodec.encode(
+                    context.environment(),
+                    service.address(),
+                    getHost().readers().listRestrictions(lookupFailed));
+        }
+        return recordSignature(signer.signWithdrawal(encodedBody, arrivalMillis));
     }
 
     @Override
@@ -252,7 +268,7 @@ final class Publish implements PublishOperation.Draft {
             finish(OperationResult.Busy.DEFAULT);
             return;
         }
-        if (policy == ReaderPolicy.WIDEN) {
+        if (policy == ReaderPolicy.WIDEN && body != null) {
             getHost().widenings().add(this);
         }
         lookupFailed = version == null;
@@ -298,31 +314,40 @@ final class Publish implements PublishOperation.Draft {
             context.schedule(0, () -> guardedCallback.accept(failure));
             return;
         }
-        if (body != null) {
-            encodedBody = BodyCodec.encode(
-                    context.environment(), parts.owner(), Objects.requireNonNull(body.findLivePart(nowMillis)));
-        }
         marginPending = lookupFailed && (isConditional() ? mayRemoveReaders() : clients != null);
+        encodeBody(nowMillis);
         SignedRecord record =
                 isConditional() ? recordSignature(signer.signConditionalRecord(encodedBody)) : signRecord();
         storeRecord(record, result -> {
             if (marginPending && result.getServedRecord() != null) {
-                storeWithMargin(guardedCallback);
+                storeWithMargin(nowMillis, guardedCallback);
             } else {
                 guardedCallback.accept(result);
             }
         });
     }
 
+    /** A record that lacks its margin must not let a publish of the same list pass for a renewal. */
+    private void encodeBody(long startMillis) {
+        if (body != null) {
+            encodedBody = BodyCodec.encode(
+                    context.environment(),
+                    parts.owner(),
+                    Objects.requireNonNull(body.findLivePart(startMillis)),
+                    !marginPending);
+        }
+    }
+
     /**
      * Without a lookup, only the save of a version shows that it exceeds every earlier record. A second version then also
      * exceeds the conditional versions of the hosts that know those.
      */
-    private void storeWithMargin(Consumer<OperationResult> callback) {
+    private void storeWithMargin(long startMillis, Consumer<OperationResult> callback) {
         if (Objects.requireNonNull(operation).isLatestPublish()
                 && getRemainingMillis() > 0
                 && findSigningFailure() == null) {
             marginPending = false;
+            encodeBody(startMillis);
             storeRecord(recordSignature(signer.signRecord(encodedBody, true)), callback);
         } else {
             callback.accept(READERS_UNKNOWN);
@@ -375,7 +400,11 @@ final class Publish implements PublishOperation.Draft {
     }
 
     private boolean mayRemoveReaders() {
-        return host != null && host.history().mayRemoveReaders(clients);
+        return clients != null
+                && (signer.hasUnseenPredecessor()
+                        || getHost()
+                                .history()
+                                .mayRemoveReaders(clients, getHost().readers()));
     }
 
     private SignedRecord recordSignature(SignedRecord record) {

@@ -21,8 +21,8 @@ final class PublishOperation implements StoreOperation.Listener {
         @Nullable
         OperationResult findConflict(SignedRecord newerRecord);
 
-        /** Returns whether, once it is saved, a record that another host has published since may replace it. */
-        boolean mayYieldToLaterRecord();
+        /** Returns whether, once it is saved, {@code laterRecord}, which another host has published since, may replace it. */
+        boolean mayYieldToLaterRecord(SignedRecord laterRecord);
 
         /** Returns whether it was signed without knowledge of the current record, which may turn out to forbid it. */
         boolean mayBeRefused();
@@ -129,7 +129,7 @@ final class PublishOperation implements StoreOperation.Listener {
             // Signing again would supersede the later publish, which continues above newerRecord if it must.
             return false;
         }
-        if (draft.mayYieldToLaterRecord() && isSavedBefore(newerRecord)) {
+        if (isSavedBefore(newerRecord) && draft.mayYieldToLaterRecord(newerRecord)) {
             // Hosts that each signed again would supersede one another until their deadlines.
             return false;
         }

@@ -290,7 +290,7 @@ public final class Publisher {
             if (!host.history().isReplacedOwnStamp(record.getStamp())) {
                 host.readers().handleObservedRecord(record);
             }
-            host.history().recordObservation(record.getStamp());
+            host.history().recordObservation(record);
         }
     }
 }

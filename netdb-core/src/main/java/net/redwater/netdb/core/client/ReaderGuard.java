@@ -2,6 +2,7 @@ package net.redwater.netdb.core.client;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.RestrictionMemory.Entry;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.ClientPublicKey;
@@ -9,6 +10,7 @@ import net.redwater.netdb.core.record.ReaderRestriction;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.record.WithdrawalCodec;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,35 @@ final class ReaderGuard {
                         .anyMatch(restriction -> restriction.isWidenedBy(crypto, service, clients));
     }
 
+    boolean isRestricted() {
+        return memory.findEntry(service.address()) != null;
+    }
+
+    /** Returns whether {@code record} is no withdrawal, and provably has {@code clients} as its only readers. */
+    boolean hasExactReaders(SignedRecord record, List<ClientPublicKey> clients) {
+        ReaderRestriction restriction = readRestriction(record);
+        return restriction != null && restriction.hasExactReaders(crypto, service, clients);
+    }
+
+    /** Returns whether a record for {@code clients} would have a reader that {@code record}, or the record that it withdraws, lacks. */
+    boolean isRecordWidenedBy(SignedRecord record, @Nullable List<ClientPublicKey> clients) {
+        Stream<ReaderRestriction> restrictions = record.isWithdrawal()
+                ? WithdrawalCodec.decode(crypto, service.address(), record).stream()
+                : Stream.ofNullable(readRestriction(record));
+        return restrictions.anyMatch(restriction -> restriction.isWidenedBy(crypto, service, clients));
+    }
+
+    /** Returns the restrictions for a withdrawal. Without a lookup, it may hide the removal of any remembered reader. */
+    List<ReaderRestriction> listRestrictions(boolean isLookupMissing) {
+        Entry entry = memory.findEntry(service.address());
+        if (entry == null) {
+            return List.of();
+        }
+        return isLookupMissing
+                ? List.of(ReaderRestriction.UNKNOWN)
+                : entry.streamRestrictions().toList();
+    }
+
     /** States that this router signed {@code stamp} for {@code clients}, which an envelope without host tags cannot show. */
     void restoreReaders(VersionStamp stamp, @Nullable List<ClientPublicKey> clients) {
         restoredStamp = stamp;
@@ -71,7 +102,8 @@ final class ReaderGuard {
             memory.saveEntry(
                     service.address(),
                     entry == null || memory.isNewer(record, entry)
-                            ? Entry.of(record, restriction.withReaders(crypto, service, permittedClients), entry)
+                            ? memory.createEntry(
+                                    record, restriction.withReaders(crypto, service, permittedClients), entry)
                             : entry.withRestriction(
                                     entry.restriction().withReaders(crypto, service, permittedClients)));
         }
@@ -81,9 +113,13 @@ final class ReaderGuard {
 
     private void handleServedRecord(SignedRecord record, boolean isLatest) {
         Entry entry = memory.findEntry(service.address());
-        if (entry != null && record.getHeader().version() > entry.highestVersion()) {
-            entry = entry.withHighestVersion(record.getHeader().version());
+        if (entry != null) {
+            entry = entry.withServedRecord(record);
             memory.saveEntry(service.address(), entry);
+        }
+        if (record.isWithdrawal()) {
+            handleWithdrawal(record, entry);
+            return;
         }
         ReaderRestriction restriction;
         try {
@@ -104,9 +140,39 @@ final class ReaderGuard {
                 || isLatest
                 || memory.isNewer(record, entry)
                 || (!areReadersUnknown && entry.isOfRecord(record, restriction))) {
-            memory.saveEntry(service.address(), restriction == null ? null : Entry.of(record, restriction, entry));
+            memory.saveEntry(
+                    service.address(),
+                    restriction == null
+                            ? null
+                            : memory.createEntry(record, restriction, entry).withServedRecord(record));
         } else if (!areReadersUnknown && !entry.isRetired(record)) {
-            memory.saveEntry(service.address(), entry.withObservedRestriction(restriction));
+            memory.saveEntry(
+                    service.address(),
+                    entry.withObservedRestrictions(
+                            Stream.ofNullable(restriction).toList()));
+        }
+    }
+
+    private void handleWithdrawal(SignedRecord withdrawal, @Nullable Entry entry) {
+        List<ReaderRestriction> restrictions = WithdrawalCodec.decode(crypto, service.address(), withdrawal);
+        if (restrictions.isEmpty() && entry != null && memory.isNewer(withdrawal, entry)) {
+            // Its signer did not know of a restriction, so it may hide the removal of any reader.
+            restrictions = List.of(ReaderRestriction.UNKNOWN);
+        }
+        if (!restrictions.isEmpty() && (entry == null || !entry.isRetired(withdrawal))) {
+            Entry base = entry != null
+                    ? entry
+                    : memory.createEntry(withdrawal, restrictions.get(0), null).withServedRecord(withdrawal);
+            memory.saveEntry(service.address(), base.withObservedRestrictions(restrictions));
+        }
+    }
+
+    /** Returns null for a public record, and unknown readers for a withdrawal or a malformed body. */
+    private @Nullable ReaderRestriction readRestriction(SignedRecord record) {
+        try {
+            return ReaderRestriction.find(crypto, service.address(), record);
+        } catch (MalformedMessageException exception) {
+            return ReaderRestriction.UNKNOWN;
         }
     }
 

@@ -25,14 +25,20 @@ final class RecordProbe {
     private final VersionMemory.Slot versionSlot;
     private final @Nullable Delegation delegation;
     private @Nullable SignedRecord lastReadRecord;
+    private long readCount;
 
     /**
      * The newest version, which may be a withdrawal or have expired, or {@link VersionStamp#NONE}.
      *
      * @param lapseAtMillis the wall time from which lookups find no entry point, or 0 if they find none now
      * @param lifetimeMillis the time from its publication until then
+     * @param record the one that has this version, or null if the replicas have shown none
      */
-    record Version(VersionStamp stamp, long lapseAtMillis, long lifetimeMillis) {}
+    record Version(
+            VersionStamp stamp,
+            long lapseAtMillis,
+            long lifetimeMillis,
+            @Nullable SignedRecord record) {}
 
     RecordProbe(
             ClientContext context,
@@ -44,6 +50,7 @@ final class RecordProbe {
         byte[] identitySecret = crypto.deriveKey(service.seed(), "netdb observed versions");
         client = new DirectoryClient(context, versionMemory, identitySecret, record -> {
             lastReadRecord = record;
+            readCount++;
             recordObserver.accept(record);
         });
         target = service.deriveHostTarget(crypto);
@@ -76,7 +83,7 @@ final class RecordProbe {
     /** Returns the version of an authentic {@code record}. */
     Version describeRecord(SignedRecord record) {
         if (record.isWithdrawal()) {
-            return new Version(record.getStamp(), 0, 0);
+            return new Version(record.getStamp(), 0, 0, record);
         }
         try {
             return createVersion(record, BodyCodec.decode(context.environment().crypto(), target, record));
@@ -86,8 +93,9 @@ final class RecordProbe {
     }
 
     Cancellable findNewestVersion(Consumer<Version> callback, Consumer<OperationResult> failureCallback) {
+        long previousReadCount = readCount;
         return client.lookup(target, result -> {
-            Version version = toVersion(result);
+            Version version = toVersion(result, readCount > previousReadCount ? lastReadRecord : null);
             if (version == null) {
                 failureCallback.accept(result);
             } else {
@@ -105,17 +113,17 @@ final class RecordProbe {
                         .max()
                         .orElse(header.expiresAtMillis())
                 : header.expiresAtMillis();
-        return new Version(record.getStamp(), lapseAtMillis, lapseAtMillis - header.publishTimeMillis());
+        return new Version(record.getStamp(), lapseAtMillis, lapseAtMillis - header.publishTimeMillis(), record);
     }
 
-    private @Nullable Version toVersion(OperationResult result) {
+    private @Nullable Version toVersion(OperationResult result, @Nullable SignedRecord readRecord) {
         if (result instanceof OperationResult.Found found) {
             return createVersion(found.record(), found.body());
         }
         // A lookup saves the newest version before it ends (R2), also one that it does not return.
         VersionMemory.SeenVersion seen = versionSlot.getHighestVersion();
         if (result instanceof OperationResult.NotFound) {
-            return new Version(seen.stamp(), 0, 0);
+            return new Version(seen.stamp(), 0, 0, readRecord);
         }
         boolean unreadable = result instanceof OperationResult.Rejected rejected
                 && (rejected.reason() == RejectionReason.NOT_AUTHORIZED
@@ -124,7 +132,8 @@ final class RecordProbe {
                 ? new Version(
                         seen.stamp(),
                         seen.liveUntilMillis(),
-                        context.network().parameters().serviceLifetimeMillis())
+                        context.network().parameters().serviceLifetimeMillis(),
+                        readRecord)
                 : null;
     }
 }

@@ -119,20 +119,31 @@ final class RecordSigner {
     /**
      * Signs {@code body} with a version above every version signed or observed before.
      *
-     * @param changesReaders whether it must also supersede the conditional versions of hosts that know only its predecessor
+     * @param changesReaders whether it must also supersede the renewals of hosts that know only its predecessor
      */
     SignedRecord signRecord(byte[] body, boolean changesReaders) {
         long nowMillis = getPublishTimeMillis();
-        long clockVersion = getClockVersion(nowMillis);
         long version = changesReaders
-                ? Math.max(getPreviousVersion(), clockVersion) + MAX_CONDITIONAL_VERSION_COUNT + 1
-                : Math.max(getPreviousVersion() + 1, clockVersion);
+                ? Math.max(getPreviousVersion(), getClockVersion(nowMillis + getMarginMillis()))
+                        + MAX_CONDITIONAL_VERSION_COUNT
+                        + 1
+                : Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis));
         knownVersion = Math.min(version, maxVersion);
         return signVersion(body, knownVersion, choosePublishTimeMillis(nowMillis));
     }
 
-    /** Signs an empty body. That of a master key retires the delegations that were issued until {@code callMillis}, in running time. */
-    SignedRecord signWithdrawal(long callMillis) {
+    /**
+     * A renewal whose lookup misses a save is signed at most two timeouts after that record, by another clock. The lifetime bounds
+     * the margin, so that the clock has passed a version when the network deletes it.
+     */
+    private long getMarginMillis() {
+        return Math.min(
+                2 * (AttemptScheduler.OPERATION_TIMEOUT_MILLIS + parameters.maxClockSkewMillis()),
+                parameters.serviceLifetimeMillis());
+    }
+
+    /** Signs a withdrawal. That of a master key retires the delegations that were issued until {@code callMillis}, in running time. */
+    SignedRecord signWithdrawal(byte[] body, long callMillis) {
         long nowMillis = getPublishTimeMillis();
         long version = Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis));
         if (owner.delegation() == null && owner instanceof ServiceIdentity) {
@@ -142,7 +153,7 @@ final class RecordSigner {
             version = Math.max(
                     version, Math.max(observedDelegationEnd + 1, Delegation.getRevokingVersion(callTimeMillis)));
         }
-        return signVersion(new byte[0], Math.min(version, maxVersion), choosePublishTimeMillis(nowMillis));
+        return signVersion(body, Math.min(version, maxVersion), choosePublishTimeMillis(nowMillis));
     }
 
     /** Returns the stamp that this key has last signed on this router, also before a restart. */
@@ -153,6 +164,11 @@ final class RecordSigner {
     /** Returns whether {@code version} precedes all of this key's, like those of an older delegation. */
     boolean isBelowRange(long version) {
         return version < minVersion;
+    }
+
+    /** Returns whether another key of the service has signed a version on this router that the replicas have not shown yet. */
+    boolean hasUnseenPredecessor() {
+        return predecessorVersion > knownVersion;
     }
 
     boolean hasSigned() {

@@ -1,8 +1,11 @@
 package net.redwater.netdb.core.client;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,6 +13,7 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ReaderRestriction;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionTerms;
@@ -30,43 +34,43 @@ final class RestrictionMemory {
 
     private static final Storage.Table TABLE = Storage.Table.RESTRICTIONS;
 
+    /** The row of the key of the indexes, so that they outlast the router's identity. No index has this length. */
+    private static final byte[] INDEX_KEY_ROW = "index-key".getBytes(StandardCharsets.US_ASCII);
+
     /**
-     * A host may publish only for the readers that both restrictions have.
+     * A host may publish only for the readers that all of the restrictions have.
      *
+     * @param publishTimeMillis that of the newest record, or a later time if its predecessors may outlast it (R2)
      * @param restriction that of the newest record, which has {@code version}, less the readers that an unsaved signature adds or removes
-     * @param observedRestriction that of the last record that the replicas showed, if it is not the newest, which may be unsaved
-     * @param highestVersion the highest of all that were signed or seen, which stays when versions fall (R2)
+     * @param observedRestrictions those of the last record that the replicas showed, if it is a withdrawal or not the newest, which may be unsaved
+     * @param highestVersion the highest that the replicas have shown or saved, which stays when versions fall (R2)
      */
     record Entry(
             long version,
             long publishTimeMillis,
             ReaderRestriction restriction,
-            @Nullable ReaderRestriction observedRestriction,
+            List<ReaderRestriction> observedRestrictions,
             long highestVersion) {
-        static Entry of(SignedRecord record, ReaderRestriction restriction, @Nullable Entry previous) {
-            long version = record.getHeader().version();
+        Entry withRestriction(ReaderRestriction newRestriction) {
+            return new Entry(version, publishTimeMillis, newRestriction, observedRestrictions, highestVersion);
+        }
+
+        Entry withObservedRestrictions(List<ReaderRestriction> newRestrictions) {
+            return new Entry(version, publishTimeMillis, restriction, newRestrictions, highestVersion);
+        }
+
+        /** {@code record} is one that the replicas have shown or saved. */
+        Entry withServedRecord(SignedRecord record) {
             return new Entry(
                     version,
-                    record.getHeader().publishTimeMillis(),
+                    publishTimeMillis,
                     restriction,
-                    null,
-                    previous == null ? version : Math.max(version, previous.highestVersion));
-        }
-
-        Entry withRestriction(ReaderRestriction newRestriction) {
-            return new Entry(version, publishTimeMillis, newRestriction, observedRestriction, highestVersion);
-        }
-
-        Entry withObservedRestriction(@Nullable ReaderRestriction newRestriction) {
-            return new Entry(version, publishTimeMillis, restriction, newRestriction, highestVersion);
-        }
-
-        Entry withHighestVersion(long newVersion) {
-            return new Entry(version, publishTimeMillis, restriction, observedRestriction, newVersion);
+                    observedRestrictions,
+                    Math.max(highestVersion, record.getHeader().version()));
         }
 
         Stream<ReaderRestriction> streamRestrictions() {
-            return Stream.concat(Stream.of(restriction), Stream.ofNullable(observedRestriction));
+            return Stream.concat(Stream.of(restriction), observedRestrictions.stream());
         }
 
         boolean isRetired(SignedRecord record) {
@@ -83,31 +87,53 @@ final class RestrictionMemory {
         private byte[] encode() {
             ByteWriter writer = new ByteWriter().writeLong(version).writeLong(publishTimeMillis);
             restriction.write(writer).writeLong(highestVersion);
-            return (observedRestriction == null ? writer : observedRestriction.write(writer)).toByteArray();
+            observedRestrictions.forEach(observed -> observed.write(writer));
+            return writer.toByteArray();
         }
 
-        /** A row may end before {@code highestVersion} or {@code observedRestriction}. */
+        /** A row may end before {@code highestVersion}. */
         private static Entry decode(byte[] value) {
             ByteReader reader = new ByteReader(value);
             long version = reader.readLong();
             long publishTimeMillis = reader.readLong();
             ReaderRestriction restriction = ReaderRestriction.read(reader);
             long highestVersion = reader.getRemaining() == 0 ? version : reader.readLong();
-            ReaderRestriction observedRestriction = reader.getRemaining() == 0 ? null : ReaderRestriction.read(reader);
-            return new Entry(version, publishTimeMillis, restriction, observedRestriction, highestVersion);
+            List<ReaderRestriction> observedRestrictions = new ArrayList<>();
+            while (reader.getRemaining() > 0) {
+                observedRestrictions.add(ReaderRestriction.read(reader));
+            }
+            return new Entry(version, publishTimeMillis, restriction, observedRestrictions, highestVersion);
         }
     }
 
     private final Environment environment;
     private final NetworkParameters parameters;
-    private final byte[] indexKey;
     private final NavigableMap<byte[], Entry> entries = new TreeMap<>(Arrays::compare);
+    private byte[] indexKey;
+    private boolean isIndexKeyStored;
 
     RestrictionMemory(Environment environment, NetworkParameters parameters, byte[] routerSeed) {
         this.parameters = parameters;
         this.environment = environment;
         indexKey = environment.crypto().deriveKey(routerSeed, "netdb restrictions");
-        environment.storage().load(TABLE, this::loadEntry);
+        environment.storage().load(TABLE, this::loadRow);
+        if (!entries.isEmpty()) {
+            saveIndexKey();
+        }
+    }
+
+    /** Returns an entry whose newest record is {@code record}. That may be unsaved, so it retires no key. */
+    Entry createEntry(SignedRecord record, ReaderRestriction restriction, @Nullable Entry previous) {
+        RecordHeader header = record.getHeader();
+        long lifetimeMillis = parameters.serviceLifetimeMillis();
+        long resumeExpiryMillis = parameters.computeResumeExpiryMillis(
+                header, previous == null ? 0 : previous.publishTimeMillis() + lifetimeMillis, environment.clock());
+        return new Entry(
+                header.version(),
+                Math.max(header.publishTimeMillis(), resumeExpiryMillis - lifetimeMillis),
+                restriction,
+                List.of(),
+                previous == null ? 0 : previous.highestVersion());
     }
 
     @Nullable
@@ -117,11 +143,14 @@ final class RestrictionMemory {
 
     /** Returns whether {@code record} supersedes the newest record of {@code entry}, and is not of a retired key. */
     boolean isNewer(SignedRecord record, Entry entry) {
+        // A forward step of most clocks may be undone, or may have corrected the time that dated the entry.
+        long advanceMillis = Math.max(
+                0, environment.clock().getRecentAdjustmentMillis(parameters.getRetentionMillis(RecordType.SERVICE)));
         // An entry has no expiry and no signer. With their upper bounds, fewer records count as newer.
         VersionTerms terms = new VersionTerms(
                 entry.version(),
                 entry.publishTimeMillis(),
-                entry.publishTimeMillis() + parameters.serviceLifetimeMillis(),
+                entry.publishTimeMillis() + parameters.serviceLifetimeMillis() + advanceMillis,
                 RecordHeader.MAX_INTEGER);
         return !entry.isRetired(record)
                 && parameters.isNewer(
@@ -147,6 +176,7 @@ final class RestrictionMemory {
                     Map.Entry.comparingByValue(Comparator.comparingLong(Entry::publishTimeMillis));
             deleteEntry(Collections.min(entries.entrySet(), order).getKey());
         }
+        saveIndexKey();
         entries.put(index, entry);
         environment.storage().put(TABLE, index, value, Storage.WriteCallback.NONE);
     }
@@ -157,12 +187,24 @@ final class RestrictionMemory {
         }
     }
 
-    private void loadEntry(byte[] key, byte[] value) {
+    private void saveIndexKey() {
+        if (!isIndexKeyStored) {
+            isIndexKeyStored = true;
+            environment.storage().put(TABLE, INDEX_KEY_ROW, indexKey, Storage.WriteCallback.NONE);
+        }
+    }
+
+    private void loadRow(byte[] key, byte[] value) {
+        if (Arrays.equals(key, INDEX_KEY_ROW)) {
+            isIndexKeyStored = value.length == indexKey.length;
+            indexKey = isIndexKeyStored ? value : indexKey;
+            return;
+        }
         try {
             entries.put(key, Entry.decode(value));
         } catch (MalformedMessageException exception) {
-            // A damaged row must not keep the router from starting.
-            environment.storage().delete(TABLE, key);
+            // A damaged row still shows that its service is restricted. Any record that the replicas show replaces it.
+            entries.put(key, new Entry(0, 0, ReaderRestriction.UNKNOWN, List.of(), 0));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import net.redwater.netdb.core.record.ClientPublicKey;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,18 @@ final class SigningHistory {
     private long firstUnchangedVersion = Long.MAX_VALUE;
 
     private long savedVersion;
+    private long signedVersion;
+
+    /** The last version that this key signed on this router with other clients than {@code signedClients}, or with unknown ones. */
+    private long otherClientsVersion;
+
+    private @Nullable SignedRecord observedRecord;
 
     /** {@code previousStamp} is the last that an earlier publisher of the same key signed on this router. */
     SigningHistory(VersionStamp previousStamp) {
         ownStamps.add(previousStamp);
+        signedVersion = previousStamp.version();
+        otherClientsVersion = signedVersion;
     }
 
     boolean isOwnStamp(VersionStamp stamp) {
@@ -47,10 +56,14 @@ final class SigningHistory {
         firstUnchangedVersion = Objects.equals(clients, signedClients)
                 ? Math.min(firstUnchangedVersion, stamp.version())
                 : stamp.version();
+        otherClientsVersion = findOtherClientsVersion(clients);
+        signedVersion = stamp.version();
         signedClients = clients;
     }
 
-    void recordObservation(VersionStamp stamp) {
+    void recordObservation(SignedRecord record) {
+        observedRecord = record;
+        VersionStamp stamp = record.getStamp();
         if (!isOwnStamp(stamp)) {
             firstUnchangedVersion = Long.MAX_VALUE;
         } else if (stamp.isNewerThan(observedStamp)) {
@@ -64,8 +77,17 @@ final class SigningHistory {
         savedVersion = Math.max(savedVersion, version);
     }
 
-    /** Returns false only for a public record, or if the newest known record is a saved one of this publisher with {@code clients}. */
-    boolean mayRemoveReaders(@Nullable List<ClientPublicKey> clients) {
-        return clients != null && !(clients.equals(signedClients) && savedVersion >= firstUnchangedVersion);
+    /** Returns false only if {@code clients} are provably the readers of the newest known record. */
+    boolean mayRemoveReaders(List<ClientPublicKey> clients, ReaderGuard readers) {
+        if (clients.equals(signedClients) && savedVersion >= firstUnchangedVersion) {
+            return false;
+        }
+        return observedRecord == null
+                || observedRecord.getHeader().version() < findOtherClientsVersion(clients)
+                || !readers.hasExactReaders(observedRecord, clients);
+    }
+
+    private long findOtherClientsVersion(@Nullable List<ClientPublicKey> clients) {
+        return Objects.equals(clients, signedClients) ? otherClientsVersion : signedVersion;
     }
 }

@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.record;
 
-import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.runtime.Environment;
@@ -20,6 +19,11 @@ public final class BodyCodec {
 
     /** Encodes {@code body} for the record of {@code owner}, whose type it must have. */
     public static byte[] encode(Environment environment, Identity owner, RecordBody body) {
+        return encode(environment, owner, body, true);
+    }
+
+    /** Without {@code isListExact}, hosts cannot {@linkplain ReaderRestriction#hasExactReaders tell} that a list of clients is complete. */
+    public static byte[] encode(Environment environment, Identity owner, RecordBody body, boolean isListExact) {
         if ((body instanceof ServiceRecord) != (owner instanceof ServiceIdentity)) {
             throw new IllegalArgumentException(
                     "body does not have record type " + owner.getLookupTarget().getRecordType());
@@ -27,18 +31,19 @@ public final class BodyCodec {
         if (!(owner instanceof ServiceIdentity service)) {
             return body.encode();
         }
-        CryptoSuite crypto = environment.crypto();
         byte[] plaintext = body.encode();
         List<ClientPublicKey> clients = ((ServiceRecord) body).authorizedClients();
         if (clients != null) {
-            List<ClientPublicKey> recipients = new ArrayList<>(clients);
-            recipients.add(service.deriveHostTarget(crypto).clientKey().derivePublicKey(crypto));
-            plaintext = ClientEnvelope.seal(environment, service, recipients, plaintext);
+            plaintext = ClientEnvelope.seal(environment, service, clients, isListExact, plaintext);
         }
+        return encrypt(environment, service.address(), plaintext);
+    }
+
+    static byte[] encrypt(Environment environment, ServiceAddress address, byte[] plaintext) {
+        CryptoSuite crypto = environment.crypto();
         // A random salt, not the version, makes the key unique: two hosts may sign the same version.
         byte[] salt = environment.generateRandomBytes(SALT_BYTES);
-        byte[] ciphertext =
-                crypto.seal(crypto.hmac(service.address().getSecret(), salt), 0, NO_ASSOCIATED_DATA, plaintext);
+        byte[] ciphertext = crypto.seal(crypto.hmac(address.getSecret(), salt), 0, NO_ASSOCIATED_DATA, plaintext);
         return new ByteWriter().writeBytes(salt).writeBytes(ciphertext).toByteArray();
     }
 
@@ -52,7 +57,7 @@ public final class BodyCodec {
         }
         ServiceAddress address =
                 owner instanceof AuthorizedAddress authorized ? authorized.address() : (ServiceAddress) owner;
-        byte[] plaintext = decrypt(crypto, address, record);
+        byte[] plaintext = decrypt(crypto, address, record.getBody());
         if (ClientEnvelope.isEnvelope(plaintext)) {
             plaintext = owner instanceof AuthorizedAddress authorized
                     ? ClientEnvelope.open(crypto, authorized, plaintext)
@@ -64,8 +69,8 @@ public final class BodyCodec {
     }
 
     /** Removes the encryption under the secret of {@code address}, or throws {@link MalformedMessageException}. */
-    static byte[] decrypt(CryptoSuite crypto, ServiceAddress address, SignedRecord record) {
-        ByteReader reader = new ByteReader(record.getBody());
+    static byte[] decrypt(CryptoSuite crypto, ServiceAddress address, byte[] body) {
+        ByteReader reader = new ByteReader(body);
         byte[] key = crypto.hmac(address.getSecret(), reader.readBytes(SALT_BYTES));
         byte[] plaintext = crypto.open(key, 0, NO_ASSOCIATED_DATA, reader.readRemainingBytes());
         if (plaintext == null) {

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.record;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.runtime.Environment;
@@ -45,13 +46,23 @@ final class ClientEnvelope {
         return plaintext.length > 0 && Byte.toUnsignedInt(plaintext[0]) >= MARKER;
     }
 
+    /** With {@code isListExact}, the slots of the hosts and of the padding have padding tags. Otherwise their tags are random. */
     static byte[] seal(
-            Environment environment, ServiceIdentity service, List<ClientPublicKey> recipients, byte[] body) {
+            Environment environment,
+            ServiceIdentity service,
+            List<ClientPublicKey> clients,
+            boolean isListExact,
+            byte[] body) {
         CryptoSuite crypto = environment.crypto();
+        List<ClientPublicKey> recipients = new ArrayList<>(clients);
+        recipients.add(service.deriveHostTarget(crypto).clientKey().derivePublicKey(crypto));
         AgreementKeyPair ephemeral = crypto.generateAgreementKeyPair(environment.random());
         byte[] contentKey = environment.generateRandomBytes(CONTENT_KEY_BYTES);
         byte[] tagKey = service.deriveHostTagKey(crypto);
         byte[] serviceKey = service.address().key().toByteArray();
+        IntToLongFunction paddingTag = slotIndex -> isListExact
+                ? computePaddingTag(crypto, tagKey, ephemeral.getPublicKey(), slotIndex)
+                : generateRandomTag(environment);
         List<byte[]> slots = new ArrayList<>();
         for (ClientPublicKey recipient : recipients) {
             byte[] publicKey = recipient.toByteArray();
@@ -61,14 +72,20 @@ final class ClientEnvelope {
                 sharedSecret = environment.generateRandomBytes(CryptoSuite.KEY_BYTES);
             }
             byte[] mask = crypto.hmac(sharedSecret, ephemeral.getPublicKey(), publicKey, serviceKey);
-            long hostTag = computeHostTag(crypto, tagKey, ephemeral.getPublicKey(), publicKey);
+            long hostTag = slots.size() < clients.size()
+                    ? computeHostTag(crypto, tagKey, ephemeral.getPublicKey(), publicKey)
+                    : paddingTag.applyAsLong(slots.size());
             slots.add(new ByteWriter()
                     .writeLong((new ByteReader(mask).readLong() & ~HOST_TAG_MASK) | hostTag)
                     .writeBytes(applyMask(mask, contentKey))
                     .toByteArray());
         }
         while (slots.size() < getSlotCount(recipients.size())) {
-            slots.add(environment.generateRandomBytes(SLOT_BYTES));
+            slots.add(new ByteWriter()
+                    .writeLong(
+                            (environment.random().nextLong() & ~HOST_TAG_MASK) | paddingTag.applyAsLong(slots.size()))
+                    .writeBytes(environment.generateRandomBytes(CONTENT_KEY_BYTES))
+                    .toByteArray());
         }
         slots.sort(Arrays::compare);
         ByteWriter writer = new ByteWriter()
@@ -124,6 +141,15 @@ final class ClientEnvelope {
         return new ByteReader(crypto.hmac(tagKey, ephemeralKey, clientPublicKey)).readLong() & HOST_TAG_MASK;
     }
 
+    /** {@code slotIndex} counts the slots before they are sorted. Its one byte differs from every public key. */
+    static long computePaddingTag(CryptoSuite crypto, byte[] tagKey, byte[] ephemeralKey, int slotIndex) {
+        return computeHostTag(crypto, tagKey, ephemeralKey, new byte[] {(byte) slotIndex});
+    }
+
+    static long generateRandomTag(Environment environment) {
+        return environment.random().nextLong() & HOST_TAG_MASK;
+    }
+
     private static byte[] applyMask(byte[] mask, byte[] contentKey) {
         byte[] result = contentKey.clone();
         for (int index = 0; index < result.length; index++) {
@@ -132,7 +158,7 @@ final class ClientEnvelope {
         return result;
     }
 
-    private static int getSlotCount(int recipientCount) {
+    static int getSlotCount(int recipientCount) {
         return (recipientCount + SLOTS_PER_BLOCK - 1) / SLOTS_PER_BLOCK * SLOTS_PER_BLOCK;
     }
 }

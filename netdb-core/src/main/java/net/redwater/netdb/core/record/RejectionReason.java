@@ -26,8 +26,8 @@ public enum RejectionReason {
     NOT_AUTHORIZED(17, "the service admits only authorized clients, and this lookup has no client key that it lists"),
     READERS_WIDENED(
             18,
-            "the service is restricted to authorized clients, and this record would admit others; give the current list, or"
-                    + " widen it explicitly with --widen-readers, \"widen_readers\": true or ReaderPolicy.WIDEN");
+            "the service is restricted to authorized clients, and this record would admit others, or is a standby's whose list no record confirms;"
+                    + " give the current list, or widen it explicitly with --widen-readers, \"widen_readers\": true or ReaderPolicy.WIDEN");
 
     private final int code;
     private final String description;

@@ -12,6 +12,11 @@ public final class SignedRecord {
     /** The size of a record with an empty body and no delegation. */
     public static final int OVERHEAD_BYTES = RecordHeader.BYTES + CryptoSuite.SIGNATURE_BYTES;
 
+    /** A service's withdrawal that has a body starts with this many zeros, in place of a random salt. */
+    static final int WITHDRAWAL_PREFIX_BYTES = 16;
+
+    private static final byte[] WITHDRAWAL_PREFIX = new byte[WITHDRAWAL_PREFIX_BYTES];
+
     private final byte[] bytes;
     private final RecordHeader header;
     private final RecordKey key;
@@ -89,7 +94,11 @@ public final class SignedRecord {
 
     /** Returns whether the owner published this version to supersede its older ones with nothing. */
     public boolean isWithdrawal() {
-        return bytes.length == getBodyOffset();
+        int offset = getBodyOffset();
+        int prefixEnd = Math.min(bytes.length, offset + WITHDRAWAL_PREFIX_BYTES);
+        return bytes.length == offset
+                || (header.type() == RecordType.SERVICE
+                        && Arrays.equals(bytes, offset, prefixEnd, WITHDRAWAL_PREFIX, 0, WITHDRAWAL_PREFIX_BYTES));
     }
 
     /** Returns whether the body has the header's hash, and the header has the signature of the key that it names. */

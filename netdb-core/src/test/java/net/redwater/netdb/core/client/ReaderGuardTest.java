@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientEnvelopeTest;
@@ -36,11 +37,14 @@ class ReaderGuardTest {
     private final ServiceIdentity key = records.delegate(NOW_MILLIS - DAY_MILLIS, 30 * DAY_MILLIS);
     private final SignedRecord unboundRecord =
             SignedRecord.decode(records.crypto, Base64.getMimeDecoder().decode(ClientEnvelopeTest.STORED_RECORD));
+    private final long nowOffsetMillis =
+            NOW_MILLIS - host.getEnvironment().clock().getWallTimeMillis();
+    private final byte[] routerSeed = new byte[32];
     private final ReaderGuard guard = loadGuard();
 
     @BeforeEach
     void setWallTime() {
-        host.setClockOffsetMillis(NOW_MILLIS - host.getEnvironment().clock().getWallTimeMillis());
+        host.setClockOffsetMillis(nowOffsetMillis);
     }
 
     @Test
@@ -120,9 +124,60 @@ class ReaderGuardTest {
         network.getScheduler().advanceTime(100);
         host.getStorage()
                 .getDurableEntries(Storage.Table.RESTRICTIONS)
-                .replaceAll((index, value) -> Arrays.copyOf(value, value.length - Long.BYTES));
+                .replaceAll((index, value) -> value.length == CryptoSuite.KEY_BYTES
+                        ? value
+                        : Arrays.copyOf(value, value.length - Long.BYTES));
 
         assertThat(findStoredReaders()).containsExactly(1);
+    }
+
+    @Test
+    void rowWithoutTheStoredIndexKeyOutlastsTheIdentityAfterOneStart() {
+        guard.handleObservedRecord(createRecord(key, 1, NOW_MILLIS, listClients(1)));
+        network.getScheduler().advanceTime(100);
+        host.getStorage()
+                .getDurableEntries(Storage.Table.RESTRICTIONS)
+                .values()
+                .removeIf(value -> value.length == CryptoSuite.KEY_BYTES);
+        assertThat(findStoredReaders()).containsExactly(1);
+
+        routerSeed[0]++;
+
+        assertThat(findStoredReaders()).containsExactly(1);
+    }
+
+    @Test
+    void damagedRowPermitsNoClientUntilARecordReplacesIt() {
+        SignedRecord record = createRecord(key, 1, NOW_MILLIS, listClients(1));
+        guard.handleObservedRecord(record);
+        network.getScheduler().advanceTime(100);
+        host.getStorage().getDurableEntries(Storage.Table.RESTRICTIONS).replaceAll((index, value) -> new byte[0]);
+        assertThat(findStoredReaders()).isEmpty();
+
+        loadGuard().handleObservedRecord(record);
+        assertThat(findStoredReaders()).containsExactly(1);
+    }
+
+    @Test
+    void unsavedSignatureOfANewKeyDoesNotHideARemovalByTheLiveKey() {
+        guard.handleObservedRecord(createRecord(retiredKey, 1, NOW_MILLIS, listClients(0, 1)));
+        signRecord(key, 1, listClients(0, 1));
+        guard.handleObservedRecord(createRecord(retiredKey, 50, NOW_MILLIS, listClients(0)));
+
+        assertThat(findStoredReaders()).containsExactly(0);
+    }
+
+    @Test
+    void removalThatIsDatedTooEarlyKeepsItsPredecessorSuperseded() {
+        SignedRecord predecessor = createRecord(key, 1, NOW_MILLIS, listClients(0, 1));
+        guard.handleObservedRecord(predecessor);
+        host.setClockOffsetMillis(nowOffsetMillis + EARLIER_MILLIS - NOW_MILLIS);
+        guard.handleSavedRecord(signRecord(key, 50, EARLIER_MILLIS, listClients(0)));
+        host.setClockOffsetMillis(nowOffsetMillis);
+
+        guard.handleObservedRecord(predecessor);
+
+        assertThat(findStoredReaders()).containsExactly(0);
     }
 
     @Test
@@ -164,12 +219,20 @@ class ReaderGuardTest {
         return new ReaderGuard(
                 records.crypto,
                 master,
-                new RestrictionMemory(host.getEnvironment(), TestRecords.PARAMETERS, new byte[32]));
+                new RestrictionMemory(host.getEnvironment(), TestRecords.PARAMETERS, routerSeed));
     }
 
     private SignedRecord signRecord(
             ServiceIdentity signer, long versionIndex, @Nullable List<ClientPublicKey> clients) {
-        SignedRecord record = createRecord(signer, versionIndex, NOW_MILLIS, clients);
+        return signRecord(signer, versionIndex, NOW_MILLIS, clients);
+    }
+
+    private SignedRecord signRecord(
+            ServiceIdentity signer,
+            long versionIndex,
+            long publishTimeMillis,
+            @Nullable List<ClientPublicKey> clients) {
+        SignedRecord record = createRecord(signer, versionIndex, publishTimeMillis, clients);
         guard.handleSignedRecord(record, clients);
         return record;
     }

@@ -7,14 +7,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,10 +31,18 @@ class ConcurrentCallsTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "62", failure = "results of concurrent restricted publishes")
     void threeHostsSaveTheirRestrictedPublishesWhileTwoWitnessesAreDown() {
         assertThat(publishFromThreeHosts(createRestrictedBody(1, 0)))
                 .as("results of concurrent restricted publishes")
+                .hasOnlyElementsOfType(OperationResult.Saved.class);
+    }
+
+    @Test
+    void threeHostsSaveTheirWithdrawalsWhileTwoWitnessesAreDown() {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+
+        assertThat(callFromThreeHosts(Publisher::withdraw))
+                .hasSize(3)
                 .hasOnlyElementsOfType(OperationResult.Saved.class);
     }
 
@@ -96,6 +106,11 @@ class ConcurrentCallsTest extends HostingTestBase {
     }
 
     private List<OperationResult> publishFromThreeHosts(ServiceRecord record) {
+        return callFromThreeHosts(
+                (publisher, callback) -> publisher.publishService(record, ReaderPolicy.KEEP_RESTRICTION, callback));
+    }
+
+    private List<OperationResult> callFromThreeHosts(BiConsumer<Publisher, Consumer<OperationResult>> call) {
         fixture.table
                 .getReplicas(fixture.routingKey)
                 .senior()
@@ -103,7 +118,7 @@ class ConcurrentCallsTest extends HostingTestBase {
                 .forEach(witness -> fixture.floodfills.get(witness).host.crashProcess());
         List<OperationResult> results = new ArrayList<>();
         for (int count = 0; count < 3; count++) {
-            new Host(master).publisher.publishService(record, ReaderPolicy.KEEP_RESTRICTION, results::add);
+            call.accept(new Host(master).publisher, results::add);
             fixture.advanceTime(700);
         }
         fixture.advanceTime(10_000);

@@ -45,7 +45,8 @@ public class ClientEnvelopeTest {
 
     @Test
     void envelopeCopiedIntoAnotherServicesRecordOpensForNoClient() {
-        byte[] envelope = BodyCodec.decrypt(crypto, service.address(), signFor(service, 0));
+        byte[] envelope =
+                BodyCodec.decrypt(crypto, service.address(), signFor(service, 0).getBody());
 
         assertThat(ClientEnvelope.open(crypto, createTarget(service, 0), envelope))
                 .isEqualTo(body.encode());
@@ -58,7 +59,8 @@ public class ClientEnvelopeTest {
 
     @Test
     void clientWhoseSlotIdCollidesWithAnEarlierSlotStillOpensTheEnvelope() {
-        byte[] envelope = BodyCodec.decrypt(crypto, service.address(), signFor(service, 0));
+        byte[] envelope =
+                BodyCodec.decrypt(crypto, service.address(), signFor(service, 0).getBody());
         int slotsOffset = 2 + CryptoSuite.KEY_BYTES;
         int slotsEnd = slotsOffset + 16 * 24;
         ByteWriter writer =

@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
+import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
@@ -84,6 +85,12 @@ public final class RowChecksums {
                 LOG.error("Damaged rows of the table {} that are deleted: {}", rows.getString(2), rows.getLong(3));
                 listener.handleLoss(rows.getLong(1), String.valueOf(rows.getString(2)));
             }
+        }
+        // The key of a restriction still shows that its service is private, so the row stays with an empty value.
+        for (String source : List.of(TABLE_COPY, INDEX_COPY)) {
+            statement.execute("INSERT OR IGNORE INTO intact SELECT namespace, table_name, key, x'', NULL FROM " + source
+                    + " WHERE table_name = '" + Storage.Table.RESTRICTIONS + "' AND NOT " + IS_INTACT
+                    + " AND checksum NOT IN (SELECT checksum FROM intact WHERE checksum IS NOT NULL)");
         }
         statement.execute("DELETE FROM entries");
         statement.execute("INSERT INTO entries SELECT * FROM intact");

@@ -1,0 +1,36 @@
+# Bug 38: a private service gained readers without `--widen-readers` (partly fixed)
+
+**Found by** the model tester "known", on router processes. docs/services.md listed the five cases as limits.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A new host publishes after a withdrawal | A withdrawal had an empty body. | A withdrawal looks the record up, and carries the restrictions that its router then knows. They only narrow what a host remembers. |
+| A standby is down until a withdrawal | The same | The same. A withdrawal without a lookup confirms no client. |
+| A standby is down until a lapse | It took the absence of a record for the absence of a change. | A standby that remembers a restriction needs a retained record, or lookups less than a lifetime apart since one. |
+| A renewal overlaps a removal, or the first list | The removal's margin was 32 versions, which is 32 ms for a master key. | The margin covers two deadlines and two clock skews. A renewal has none, also after another host's record: padding tags show that the lists are equal. |
+| A new host publishes after a lapse | Nothing is left of the service. | None. |
+
+Three related faults of `RestrictionMemory` were found by reading, and confirmed by tests:
+
+- A damaged row was deleted, which could make its service public. It now stands for unknown readers.
+- An unsaved signature of a new delegation made the live key count as retired, so its removals were ignored. Only records that replicas show or save retire a key now.
+- A removal that was dated too early let its predecessor count as resumed. Entries now use `computeResumeExpiryMillis`, as readers and replicas do.
+
+**Tests.** `UnknownReadersTest`, `ReaderGuardTest`, and `StateCorruptionTest.corruptRestrictionKeepsItsServicePrivate`.
+
+**Cost.** A withdrawal takes one more round trip, or up to 3 s if lookups fail; resuming a private service after such a one needs `--widen-readers`. A private
+service's withdrawal has a body, which earlier releases report as malformed. After an outage of all hosts of over 13 minutes, a private service's
+standby waits for its primary. Versions run up to 139 s ahead of the clock after a change of readers. A retired key can count a record's clients.
+
+**Still open**, each with a test in `UnknownReadersTest` that is expected to fail:
+
+- *A new host after a lapse.* Its key, its disk and the replicas' answers are the same as at the first publish of a public service, so no rule can
+  refuse one and accept the other. Only floodfills that keep every service forever, or a mark in the key file, could. The first is unbounded. The second is an
+  option that existing keys lack.
+- *A primary that was down for the whole life of a narrower record.* The standby's rule would close it, but then every private service with one host would
+  stay down after an outage of 13 minutes. That was rejected without a trial.
+- *Two hosts remove different clients at once.* Both versions have the margin, and the later one wins.
+
+**Rejected on paper.** Signing every restricted record as the previous version plus 1 would act as a compare-and-swap, and close the last case. But of two
+records with one version the replicas keep the higher hash, which may be the refused one. Using that rule only for renewals leaves a public renewal above the first list.
+A first draft blocked only standbys that were restored from a registration. It missed applications and `publish --keep-alive`, which give their list anew at each start.
