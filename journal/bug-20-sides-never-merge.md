@@ -17,4 +17,23 @@ short, can stay in the file, and lets a lost floodfill join again.
 were replaced. The replacements find 6 of 6 and 20 of 20 records after the partition.
 
 **Cost.** The network no longer recovers by itself from losing half of its floodfills for good. Fewer than half stop answering after 68 minutes. A lost third is removed after 71 minutes instead of 68.
-A floodfill writes one more row every 8.5 minutes. The floodfills of an expired minority vote *stale*, which lowers the share of a poll that liars on that side need from half to over a third.
+A floodfill writes one more row every 8.5 minutes.
+
+**Liars in an expired minority.** Its honest floodfills vote *stale*, and at first the stale votes were ignored once over a third were fresh, so 3 liars among 7 survivors chose the roster.
+Stale votes that say *degraded* are now overruled only by more fresh ones (`SplitTest.liarsThatAreFewerThanHalfOfAnExpiredMinorityChooseNoRoster`). The flag ends with the split, so a merge is not delayed.
+
+## Why a minority must stop answering
+
+Take a key whose replicas are all in a minority M, and let R be the rest.
+
+| History | What is required |
+|---|---|
+| 1. R crashes for good | Promise 1 asks M to keep answering for the key. |
+| 2. M crashes for good | R must replace M at some time, and then save the key. Otherwise every key with a few replicas in M stays dark, and no one can join. |
+| 3. A partition separates M and R | No lookup in M may miss a save in R. |
+
+M receives the same datagrams in 3 as in 1, and R the same in 3 as in 2. So whatever M does in 1 and R does in 2 both happen in 3, where M answers from an old version after R has saved a
+new one. Any protocol therefore gives up 1 or 2 after some time, or gives a wrong answer in 3. Release `0f8ccf8b` gave the wrong answer.
+
+Giving up 2 instead was not built. It would leave the larger side, which serves more keys and more routers, without publishes for many keys until the operators act, and 2 is the
+likelier history. In 1 they must act in either design, because the minority cannot save most keys. M stops only 180 s before R may remove it, which is the time to detect the loss and for tables to expire.

@@ -10,6 +10,32 @@ old table to each other, and answered `NOT_FOUND` after it had healed.
 **Test.** `SplitTest.majorityThatReturnsBehindAPartitionHasTheSurvivorsTable`. The script required the removal by the 3, and was replaced by one in which
 the 17 save records before the partition heals. It finds them in 1,920 of 1,920 lookups.
 
-**Still open.** A table can also shrink by many removals of under a third each. In a simulation, 15 of 20 floodfills that were removed in 4 stages restarted together behind a
-partition, and confirmed tables of 14 and 10 to each other. They are a majority of those tables, and only the few that left last know of a newer one, which looks like a lie.
-No fix was tried; it needs signed rosters. `SplitTest.floodfillsThatWereRemovedInStagesConfirmNoOldTable` is expected to fail.
+## Removals in stages
+
+A table can also shrink by many removals of under a third each. In a simulation, 15 of 20 floodfills that were removed in 4 stages restarted together behind a
+partition, and confirmed tables of 14 and 10 to each other.
+
+**Cause.** They are a majority of those tables, and a poll counted a voter toward that majority even if its roster no longer had the poller. In a table of over 16,
+one stage was enough, because it is most of a sample now and then.
+
+**Fix.** The first guess was that this needs signed rosters, since one witness of a newer roster looks like a liar. But a witness need not be believed: it is enough to count it as silent, which
+a liar can achieve anyway. A floodfill whose poll rests on stale votes needs a third of its table to list it, by an exact count (`QuorumProbe`). Only those that were removed with it do, and they are fewer.
+A floodfill without a confirmed table edits nothing, or it would remove the survivors and then be a third of the rest.
+
+The first version failed with 41 of 60 removed. The seeds learned of their own removal from stale votes, needed no count because they were no longer members, and then voted *fresh* for the second table.
+The third stage adopted it from them, and so listed the second again. A router that is no member now votes fresh only after fresh votes.
+
+| Option | Why not |
+|---|---|
+| Require half of the table instead of a third | If 45% of the floodfills restart while the rest are down, their intact groups are inside promise 1. |
+| Fail a poll in which any voter has a newer roster | One liar would block a restart of the network. |
+| Count the voters with an equal digest | Stored rosters differ after any restart under churn. |
+
+None of these was built.
+
+**Tests.** `SplitTest.floodfillsThatWereRemovedInStagesConfirmNoOldTable`, `removedFloodfillsServeInNoTableBehindAPartitionAndReturnWhenItHeals` and `liarsThatDenyAllListingsDoNotBlockARestartOfTheNetwork`.
+
+**Cost.** A new message. After a restart of the network with many floodfills missing, each floodfill that finds no fresh votes asks at least a third of the table. Members save their roster after each 2% of removals.
+
+**Not covered.** Floodfills that stop in the seconds before a removal, or are restored to a time before it, still list the removed ones. If they make up the third, the old table can be confirmed.
+Their disks and datagrams are then those of a third of the floodfills that lost power together, which promise 1 covers.

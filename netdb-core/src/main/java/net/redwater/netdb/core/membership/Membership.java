@@ -371,6 +371,7 @@ public final class Membership implements MembershipView, RequestHandler {
             case GET_DELTA -> server.handleDeltaRequest(request, reader);
             case GET_MANIFEST -> server.handleManifestRequest(request, reader);
             case GET_PAGE -> server.handlePageRequest(request, reader);
+            case CHECK_LISTING -> server.handleListingCheck(request, reader);
             case PROBE -> handleProbe(request);
             case HOT_KEY -> hotKeyRegistry.handleNotice(request, reader);
             case SYNC_BACKUP -> backupIssuer.handleRequest(request, reader);
@@ -423,7 +424,8 @@ public final class Membership implements MembershipView, RequestHandler {
             // After a pause the expiry timer may not have run yet, and listeners must see both transitions.
             notifyListeners();
             RosterDelta adopted = maintainer != null && isMaintaining() ? maintainer.filterPollResult(delta) : delta;
-            local.applyPollResult(adopted, result.ownEntryDisputed(), result.startMonotonicMillis());
+            local.applyPollResult(
+                    adopted, result.ownEntryDisputed(), result.freshlyConfirmed(), result.startMonotonicMillis());
             otherSettings = null;
             reconcileState();
             if (local.isRemovalPossible()) {

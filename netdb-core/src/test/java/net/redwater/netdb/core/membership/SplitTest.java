@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,17 +77,9 @@ class SplitTest {
     }
 
     @Test
-    @KnownIssue(bug = "21", failure = "sizes of the old tables in use")
     void floodfillsThatWereRemovedInStagesConfirmNoOldTable() {
         MembershipCluster cluster = MembershipCluster.start(20, 0);
-        int removedCount = 0;
-        for (int stageCount : List.of(6, 4, 3, 2)) {
-            cluster.getRouters(removedCount, removedCount + stageCount).forEach(MembershipRouter::crash);
-            removedCount += stageCount;
-            cluster.waitForAgreement(20 - removedCount, 110_000);
-            cluster.advanceTime(60_000);
-        }
-        List<MembershipRouter> removed = cluster.getRouters(0, removedCount);
+        List<MembershipRouter> removed = removeInStages(cluster, List.of(6, 4, 3, 2), 60_000);
 
         cluster.partition(removed);
         removed.forEach(MembershipRouter::restart);
@@ -97,6 +90,74 @@ class SplitTest {
                         .map(router -> router.getFloodfills().size()))
                 .as("sizes of the old tables in use")
                 .isEmpty();
+    }
+
+    /** The second case crashes each stage before its regular save of the roster. The last has one stage, and depends on lucky samples. */
+    @ParameterizedTest
+    @CsvSource({
+        "20, 6 4 3 2 1, 60000",
+        "60, 19 13 9, 1000",
+        "12, 1 1 1 1 1 1 1 1, 10000",
+        "40, 13 8, 30000",
+        "60, 19, 30000"
+    })
+    void removedFloodfillsServeInNoTableBehindAPartitionAndReturnWhenItHeals(
+            int founderCount, String stages, long intervalMillis) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 0);
+        List<MembershipRouter> removed = removeInStages(
+                cluster, Stream.of(stages.split(" ")).map(Integer::valueOf).toList(), intervalMillis);
+
+        cluster.partition(removed);
+        removed.forEach(MembershipRouter::restart);
+
+        cluster.assertThroughout(
+                MembershipCluster.LOSS_TIMEOUT_MILLIS + 120_000,
+                router -> assertThat(router.getMembership().isReadable() && router.findEntry(router) != null)
+                        .as("serves as a replica")
+                        .isEqualTo(!removed.contains(router)));
+        cluster.healPartition();
+        cluster.waitForAgreement(founderCount, MembershipCluster.ESTABLISHMENT_MILLIS);
+    }
+
+    /** Crashes the next {@code stageSizes} floodfills {@code intervalMillis} after each removal, and returns all that have crashed. */
+    private static List<MembershipRouter> removeInStages(
+            MembershipCluster cluster, List<Integer> stageSizes, long intervalMillis) {
+        int founderCount = cluster.getDefinition().founders().size();
+        int removedCount = 0;
+        for (int stageSize : stageSizes) {
+            cluster.getRouters(removedCount, removedCount + stageSize).forEach(MembershipRouter::crash);
+            removedCount += stageSize;
+            cluster.waitForAgreement(founderCount - removedCount, 110_000);
+            cluster.advanceTime(intervalMillis);
+        }
+        return cluster.getRouters(0, removedCount);
+    }
+
+    @Test
+    void liarsThatDenyAllListingsDoNotBlockARestartOfTheNetwork() {
+        MembershipCluster cluster = MembershipCluster.start(60, 0);
+        cluster.getRouters(0, 18)
+                .forEach(router -> router.overrideHandler(
+                        request -> request.reply(new byte[] {0}, null), MembershipMessage.CHECK_LISTING));
+        cluster.getRouters(42, 60).forEach(MembershipRouter::crash);
+
+        cluster.getRouters(0, 42).forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(60, 10_000);
+    }
+
+    @Test
+    void liarsThatAreFewerThanHalfOfAnExpiredMinorityChooseNoRoster() {
+        MembershipCluster cluster = MembershipCluster.start(15, 1);
+        List<Floodfill> expected = cluster.getRouter(0).getFloodfills();
+        cluster.getRouters(7, 15).forEach(MembershipRouter::crash);
+        cluster.advanceTime(MembershipCluster.LOSS_TIMEOUT_MILLIS);
+        List<Floodfill> falseTable = cluster.createUnreachableFloodfills(15);
+
+        cluster.getRouters(4, 7).forEach(liar -> LyingVoter.install(cluster, liar, falseTable));
+
+        cluster.assertThroughout(
+                120_000, router -> assertThat(router.getFloodfills()).isEqualTo(expected));
     }
 
     @Test

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.FloodfillTable;
 
 /** Probes the members that were found or reported silent, until they prove reachable or are due for removal. */

@@ -4,6 +4,7 @@ import java.util.List;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.TableReachability;
 
 /**
  * Allows removals while more than two thirds of the floodfills are reachable, or once more than half have been for so long that
@@ -35,14 +36,15 @@ final class RemovalGuard {
         lossStartMillis = context.clock().getRunningMillis();
     }
 
-    /** A threshold must hold in each of {@code tables}. */
-    void updateState(List<TableReachability> tables, boolean isolated) {
+    /** A threshold must hold in each of {@code tables}. Unless they are {@code confirmed}, they may be obsolete, and no count matters. */
+    void updateState(List<TableReachability> tables, boolean isolated, boolean confirmed) {
         long nowMillis = context.getMonotonicMillis();
-        open = !isolated && tables.stream().allMatch(TableReachability::allowsRemovals);
+        open = confirmed && !isolated && tables.stream().allMatch(TableReachability::allowsRemovals);
         if (!open) {
             closedMillis = nowMillis;
         }
-        boolean viable = tables.stream().allMatch(TableReachability::reachesMajority)
+        boolean viable = confirmed
+                && tables.stream().allMatch(TableReachability::reachesMajority)
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
         if (open || !viable) {
             lossStartMillis = context.clock().getRunningMillis();

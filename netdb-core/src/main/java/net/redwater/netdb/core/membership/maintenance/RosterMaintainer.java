@@ -28,6 +28,7 @@ import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.SplitState;
+import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -221,7 +222,7 @@ public final class RosterMaintainer {
         backupHolder.handleTick();
 
         List<TableReachability> tables = getReachabilities();
-        guard.updateState(tables, refresher.isIsolated());
+        guard.updateState(tables, refresher.isIsolated(), local.isRecentlyConfirmed());
         updateSplit(tables);
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
@@ -338,7 +339,10 @@ public final class RosterMaintainer {
             context.schedule(SlotSchedule.SLOT_MILLIS / 2, () -> verifyRemovals(removedMembers));
         }
         candidates
-                .takeDueMembers(local.getRoster(), slotMillis, !refresher.isIsolated() && !splitState.isSplit())
+                .takeDueMembers(
+                        local.getRoster(),
+                        slotMillis,
+                        local.isRecentlyConfirmed() && !refresher.isIsolated() && !splitState.isSplit())
                 .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
         if (!changes.isEmpty()) {
             applyDelta(RosterDelta.of(changes));

@@ -78,6 +78,8 @@ public final class RosterPoll {
      * @param conclusive false if a single liar may have kept changes out of {@code delta}
      * @param freshVoteOpposed whether stale votes were counted against a fresh one for another roster
      * @param ownEntryDisputed whether so many voters lack this router that other routers' polls may remove it
+     * @param freshlyConfirmed whether enough voters are fresh, and no stale vote for another roster was counted
+     * @param listingCount the number of voters that are known to list this router
      */
     public record Result(
             @Nullable RosterDelta delta,
@@ -86,11 +88,14 @@ public final class RosterPoll {
             boolean conclusive,
             boolean freshVoteOpposed,
             boolean ownEntryDisputed,
+            boolean freshlyConfirmed,
+            int listingCount,
             Availability availability,
             List<HotKeyList> hotKeyVotes,
             long startMonotonicMillis) {
         Result toFailure() {
-            return new Result(null, false, false, false, false, false, availability, hotKeyVotes, startMonotonicMillis);
+            return new Result(
+                    null, false, false, false, false, false, false, 0, availability, hotKeyVotes, startMonotonicMillis);
         }
 
         /** Returns this result with only the changes that {@code later} has too, or a failure if that poll failed. */
@@ -104,6 +109,8 @@ public final class RosterPoll {
                             conclusive,
                             freshVoteOpposed,
                             ownEntryDisputed,
+                            freshlyConfirmed,
+                            listingCount,
                             availability,
                             hotKeyVotes,
                             startMonotonicMillis);
@@ -113,6 +120,10 @@ public final class RosterPoll {
     private record ReceivedVote(Response.Reply reply, Vote vote) {
         boolean isErased() {
             return vote.freshness() == Vote.Freshness.ERASED;
+        }
+
+        boolean isStaleAndDegraded() {
+            return vote.freshness() == Vote.Freshness.STALE && vote.degraded();
         }
     }
 
@@ -141,6 +152,7 @@ public final class RosterPoll {
     private boolean downloadTimedOut;
     private boolean responded;
     private boolean freshVoteOpposed;
+    private boolean hasEnoughFresh;
     private Availability availability = Availability.NONE;
     private List<HotKeyList> hotKeyVotes = List.of();
 
@@ -232,7 +244,7 @@ public final class RosterPoll {
         if (votes.stream().filter(received -> !received.isErased()).count() >= minVoterCount) {
             votes.removeIf(ReceivedVote::isErased);
         }
-        boolean hasEnoughFresh = freshVotes.size() >= minVoterCount;
+        hasEnoughFresh = freshVotes.size() >= minVoterCount;
         boolean sufficient = switch (requirement) {
             case MAJORITY -> hasMajority;
             case MAJORITY_OR_FRESH -> hasMajority || hasEnoughFresh;
@@ -247,7 +259,14 @@ public final class RosterPoll {
         }
         // Peers that return from a partition must not outvote the others; nor may a few liars decide alone by claiming
         // to be the only fresh ones.
-        boolean ignoreStale = freshVotes.size() >= 2 && 3 * freshVotes.size() > votes.size();
+        boolean hasFreshThird = freshVotes.size() >= 2 && 3 * freshVotes.size() > votes.size();
+        // The honest floodfills of a minority stay stale for as long as the split lasts, so only a majority overrules
+        // them.
+        boolean ignoreStale = hasFreshThird
+                && freshVotes.size()
+                        > votes.stream()
+                                .filter(ReceivedVote::isStaleAndDegraded)
+                                .count();
         freshVoteOpposed = !ignoreStale
                 && !freshVotes.isEmpty()
                 && votes.stream()
@@ -255,6 +274,12 @@ public final class RosterPoll {
                                 .distinct()
                                 .count()
                         > 1;
+        // The fresh voters may be honest too, and only a member checks the stale ones' table by an exact count.
+        if (hasFreshThird && freshVoteOpposed && bases.get(0).findMember(context.getOwnPosition()) == null) {
+            finishPoll(null);
+            return;
+        }
+
         votes.forEach(this::applyAttachedDelta);
         (ignoreStale ? freshVotes : votes)
                 .forEach(received -> tally.addVote(received.reply().floodfill(), received.vote()));
@@ -408,6 +433,8 @@ public final class RosterPoll {
                 conclusive,
                 freshVoteOpposed,
                 tally.isEntryDisputed(context.getOwnPosition()),
+                hasEnoughFresh && !freshVoteOpposed,
+                tally.countVoters(roster -> roster.findMember(context.getOwnPosition()) != null),
                 availability,
                 hotKeyVotes,
                 startMonotonicMillis));

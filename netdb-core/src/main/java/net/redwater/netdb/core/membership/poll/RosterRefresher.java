@@ -16,7 +16,9 @@ import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.SplitState;
+import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -40,6 +42,9 @@ public final class RosterRefresher {
 
     /** Also applies to a new router, which has no table to keep current and no other peers to ask. */
     private static final long MAX_DOWNLOAD_TIMEOUT_MILLIS = 512_000;
+
+    /** If a third of the members list a floodfill, so many of 15 do in 3 of 10,000 polls. */
+    private static final int CONCLUSIVE_LISTING_COUNT = 12;
 
     private static final int MAX_STALE_POLL_REPETITION_COUNT = 2;
     private static final long INITIAL_RETRY_MILLIS = 100;
@@ -167,11 +172,15 @@ public final class RosterRefresher {
                 || local.isRemovalPossible();
     }
 
+    /** Returns whether this router has no table from the network, and so trusts the majority of the seeds. */
+    private boolean isBootstrapping() {
+        return local.lacksTable() || local.getOrigin() == LocalRoster.Origin.IMPORT;
+    }
+
     private void pollSeeds() {
         // Seeds that are cut off together with this router must not make the table of a running network look confirmed.
-        RosterPoll.Requirement requirement = local.lacksTable() || local.getOrigin() == LocalRoster.Origin.IMPORT
-                ? RosterPoll.Requirement.MAJORITY
-                : RosterPoll.Requirement.FRESH_MAJORITY;
+        RosterPoll.Requirement requirement =
+                isBootstrapping() ? RosterPoll.Requirement.MAJORITY : RosterPoll.Requirement.FRESH_MAJORITY;
         List<Contact> seeds = context.network().seeds().stream().distinct().toList();
         startPoll(
                 PeerSample.draw(context, seeds, WIDE_PEER_COUNT),
@@ -262,23 +271,50 @@ public final class RosterRefresher {
     /** Removed floodfills can be most of a sample, and would confirm their old table to each other (R15). */
     private void handleResult(RosterPoll.Result result, boolean wide) {
         RosterDelta delta = result.delta();
-        Roster roster = delta == null || !lease.isExpired() ? null : local.computeRoster(delta);
-        if (roster == null || roster.findMember(context.getOwnPosition()) == null) {
+        if (delta == null || (!lease.isExpired() && (result.freshlyConfirmed() || isBootstrapping()))) {
             reportResult(result, wide);
             return;
         }
+        Roster roster = local.computeRoster(delta);
+        FloodfillTable table = splitState.getCommonTable(roster);
+        boolean listed = roster.findMember(context.getOwnPosition()) != null;
+        if (listed && (lease.isExpired() || !isListedBySample(result, table))) {
+            countListings(result, wide, table);
+        } else if (!listed
+                && wide
+                && result.large()
+                && !result.freshlyConfirmed()
+                && !local.isFresh()
+                && !roster.equals(local.getRoster())) {
+            // The voters were drawn from another table, and may be a minority of this one.
+            local.applyDelta(delta);
+            pollWidely();
+        } else {
+            reportResult(result, wide);
+        }
+    }
+
+    /** Returns whether the poll's voters make an exact count of the members that list this floodfill unnecessary. */
+    private static boolean isListedBySample(RosterPoll.Result result, FloodfillTable table) {
+        return result.listingCount() >= CONCLUSIVE_LISTING_COUNT
+                || !new TableReachability(table.size(), table.size() - 1 - result.listingCount()).isCutOff();
+    }
+
+    /** Fewer than a third of a table are removed together, or fewer than half once their leases have expired. */
+    private void countListings(RosterPoll.Result result, boolean wide, FloodfillTable table) {
         RosterPoll probingPoll = poll;
-        new QuorumProbe(context, splitState.getCommonTable(roster), reachable -> {
+        boolean expired = lease.isExpired();
+        new QuorumProbe(context, table, counts -> expired ? counts.reachesHalf() : !counts.isCutOff(), reached -> {
                     if (!Objects.equals(poll, probingPoll)) {
                         return;
                     }
-                    if (reachable) {
+                    if (reached && expired) {
                         // The votes may be from before the end of a partition.
                         lease.renewLease();
                         failureCount = 0;
                         startAttempt();
                     } else {
-                        reportResult(result.toFailure(), wide);
+                        reportResult(reached ? result : result.toFailure(), wide);
                     }
                 })
                 .sendProbes();

@@ -111,6 +111,12 @@ public final class RosterServer {
         replyWithAttachment(request, Roster.findPage(local.getVersions(), pageDigest));
     }
 
+    public void handleListingCheck(IncomingRequest request, ByteReader reader) {
+        boolean listed = local.getRoster().findMember(reader.readLong()) != null;
+        reader.requireEnd();
+        request.reply(listed ? QuorumProbe.LISTED_REPLY : QuorumProbe.UNLISTED_REPLY, null);
+    }
+
     private Vote.Freshness getFreshness() {
         if (local.isCutOff()) {
             return Vote.Freshness.CUT_OFF;
@@ -118,7 +124,7 @@ public final class RosterServer {
         if (local.isErased()) {
             return Vote.Freshness.ERASED;
         }
-        return local.isFresh() ? Vote.Freshness.FRESH : Vote.Freshness.STALE;
+        return local.mayVoteFresh() ? Vote.Freshness.FRESH : Vote.Freshness.STALE;
     }
 
     /** Returns whether polls exceed their rate. Timer lag would be a worse sign: every process lags while it starts. */

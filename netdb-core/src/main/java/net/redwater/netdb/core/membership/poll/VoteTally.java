@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -116,14 +117,19 @@ final class VoteTally {
 
     /** Returns whether a fifth of the voters, and at least 2, are known to lack the member at {@code position}. */
     boolean isEntryDisputed(long position) {
-        int opponentCount = 0;
+        int opponentCount = countVoters(roster -> roster.findMember(position) == null);
+        return opponentCount >= 2 && 5 * opponentCount >= getVoters().size();
+    }
+
+    /** Returns the number of voters whose roster is known and satisfies {@code filter}. */
+    int countVoters(Predicate<Roster> filter) {
+        int voterCount = 0;
         for (Ballot ballot : ballots) {
             Roster roster = knownRosters.get(ballot.rosterDigest());
-            opponentCount += roster != null && roster.findMember(position) == null
-                    ? ballot.voters().size()
-                    : 0;
+            voterCount +=
+                    roster != null && filter.test(roster) ? ballot.voters().size() : 0;
         }
-        return opponentCount >= 2 && 5 * opponentCount >= getVoters().size();
+        return voterCount;
     }
 
     /** An entry gets other times only after its removal. The removal comes first, so that an accepted listing overrides it. */

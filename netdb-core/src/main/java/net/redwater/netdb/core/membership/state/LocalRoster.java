@@ -18,6 +18,9 @@ public final class LocalRoster {
     /** A listed floodfill serves deltas from versions that are up to 4 minutes old even if every slot brings a change. */
     private static final int SERVED_VERSION_COUNT = 24;
 
+    /** After the removal of one member in this many, the roster is saved at once, so that a restart lists few removed ones (R15). */
+    private static final int UNSAVED_REMOVAL_DIVISOR = 50;
+
     /** Limits disk writes to about 350 bytes a second; the stored roster is only a starting point for a poll. */
     private static final long SAVE_DELAY_MILLIS_PER_MEMBER = 250;
 
@@ -71,9 +74,11 @@ public final class LocalRoster {
     private int restoreCount;
     private boolean hasRunBefore;
     private boolean disputeCounted;
+    private boolean freshlyConfirmed;
     private boolean cutOff;
     private boolean degraded;
     private boolean saveScheduled;
+    private long unsavedRemovalCount;
 
     public LocalRoster(MembershipContext context, MembershipStore store, TableTimeline timeline) {
         this.context = context;
@@ -170,6 +175,16 @@ public final class LocalRoster {
                 && context.clock().isVerified();
     }
 
+    /** Returns whether this router may vote fresh. Only a member checks stale votes by an exact count, so no other vouches for them. */
+    public boolean mayVoteFresh() {
+        return isFresh() && (freshlyConfirmed || findOwnEntry() != null);
+    }
+
+    /** Returns whether a poll confirmed the roster within the last read lag. Only then may a floodfill admit or remove members. */
+    public boolean isRecentlyConfirmed() {
+        return getAgeMillis() < SlotSchedule.MAX_READ_LAG_MILLIS;
+    }
+
     /** Returns the time since a poll confirmed the roster, or {@link Long#MAX_VALUE} if none has since the start. */
     public long getAgeMillis() {
         return origin == Origin.POLL ? context.getMonotonicMillis() - confirmedMonotonicMillis : Long.MAX_VALUE;
@@ -254,7 +269,9 @@ public final class LocalRoster {
     }
 
     /** Applies the result of a poll that began at {@code pollMonotonicMillis}. */
-    public void applyPollResult(RosterDelta delta, boolean ownEntryDisputed, long pollMonotonicMillis) {
+    public void applyPollResult(
+            RosterDelta delta, boolean ownEntryDisputed, boolean byFreshVotes, long pollMonotonicMillis) {
+        freshlyConfirmed = byFreshVotes;
         // Only after two view lags is it certain that no ready router uses the old table.
         boolean obsolete = getAgeMillis() > 2 * SlotSchedule.MAX_VIEW_LAG_MILLIS;
         Member previousEntry = findOwnEntry();
@@ -348,7 +365,17 @@ public final class LocalRoster {
             versions.add(0, roster);
             int limit = roster.findMember(context.getOwnPosition()) == null ? BASE_COUNT : SERVED_VERSION_COUNT;
             versions.subList(Math.min(limit, versions.size()), versions.size()).clear();
-            scheduleSave();
+            unsavedRemovalCount += delta.changes().stream()
+                    .filter(change -> change.member() == null)
+                    .count();
+            if (limit == SERVED_VERSION_COUNT
+                    && !lacksTable()
+                    && origin != Origin.BACKUP
+                    && unsavedRemovalCount * UNSAVED_REMOVAL_DIVISOR > roster.size()) {
+                saveRoster();
+            } else {
+                scheduleSave();
+            }
         }
         timeline.updateTables(roster);
     }
@@ -370,6 +397,7 @@ public final class LocalRoster {
     }
 
     private void saveRoster() {
+        unsavedRemovalCount = 0;
         store.put(MembershipStore.RowKind.ROSTER, 0, getRoster().encode());
     }
 }

@@ -17,7 +17,8 @@ public enum MembershipMessage {
     PROBE_INDIRECTLY,
     GET_DELTA,
     HOT_KEY,
-    SYNC_BACKUP;
+    SYNC_BACKUP,
+    CHECK_LISTING;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

@@ -1,39 +1,39 @@
-package net.redwater.netdb.core.membership.maintenance;
+package net.redwater.netdb.core.membership.state;
 
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** How many members of a table fail this floodfill's probes. Each threshold of R15 is a method. */
-record TableReachability(int memberCount, int silentCount) {
+public record TableReachability(int memberCount, int silentCount) {
     /** Probes are rate-limited, so in a very large table a third cannot be found silent before the first removal. */
     private static final int MAX_SILENT_COUNT = 1000;
 
     /** Returns whether the silent members, if they run behind a partition, find themselves {@link #isCutOff cut off}. */
-    boolean allowsRemovals() {
+    public boolean allowsRemovals() {
         return 3 * silentCount < memberCount && silentCount < MAX_SILENT_COUNT;
     }
 
-    boolean isCutOff() {
+    public boolean isCutOff() {
         return 3 * silentCount > 2 * memberCount;
     }
 
     /** Returns whether the silent members could keep their table current, and make a read in it, which takes half of a group. */
-    boolean isSplit() {
+    public boolean isSplit() {
         return !allowsRemovals() && 2 * silentCount >= Math.min(memberCount, ReplicaGroups.GROUP_SIZE);
     }
 
     /** Returns whether some keys cannot be saved, if {@code optedOutCount} of the reachable members refuse stores. */
-    boolean isDegraded(int optedOutCount) {
+    public boolean isDegraded(int optedOutCount) {
         TableReachability serving = new TableReachability(memberCount, silentCount + optedOutCount);
         return serving.isSplit() || !serving.reachesMajority();
     }
 
-    boolean reachesHalf() {
+    public boolean reachesHalf() {
         return 2 * silentCount <= memberCount;
     }
 
     /** Returns whether the reachable members could form a table, while the silent ones do not {@link #reachesHalf reach half}. */
-    boolean reachesMajority() {
+    public boolean reachesMajority() {
         return 2 * silentCount < memberCount && memberCount - silentCount >= QuorumPolicy.MIN_REPLICA_COUNT;
     }
 }
