@@ -29,7 +29,19 @@ the version that would end the outage. Shortening `router_lifetime` was not run.
 ## Test
 
 `ReplacedNetworkFileTest.liveRecordIsNotRejectedAfterTheLifetimeIsShortened` and `hostReplacesItsRecordAfterTheLifetimeIsShortened`.
+`ChangedSettingsTest` changes each duration, and has the record that is older than the new lifetime.
 
 ## Fix
 
-No fix yet.
+Only floodfills refuse a long lifetime. They admit copies up to the former lifetime, which `SettingsHistory` remembers, and keep such a record for its own retention.
+A reader returns it until the current lifetime has passed since its publish time, and then answers `UNAVAILABLE` until its expiry. The host's lookup has read the
+record in both cases, so it signs the next version. Relay samples follow the same rule, which covers `router_lifetime`.
+
+A smaller `max_clock_skew` could likewise make readers refuse a saved record with `DELEGATION_FUTURE_DATED` for its whole life. They now do so only while the delegation's issue time is ahead of
+their own time by more than the skew.
+
+Rejected without a trial: returning the record until its own expiry. A client forgets a newer version after the current, shorter retention, and could then accept the older one.
+
+## Cost
+
+A record that no host replaces is `UNAVAILABLE` for the difference between the two lifetimes. One row in `state.db`; no message changes.

@@ -48,4 +48,4 @@ The reader's version memory is unchanged. It gives `UNAVAILABLE` in place of `NO
 
 ## Cost
 
-Each catch-up fetches those records from every peer that holds them, for at most one retention.
+None remains: since the fix of [bug 78](bug-78-changed-rotation.md), `RecordLoader` does not index such a record, so no peer is offered it.

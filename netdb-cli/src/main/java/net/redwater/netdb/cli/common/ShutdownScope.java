@@ -1,9 +1,9 @@
 package net.redwater.netdb.cli.common;
 
-import net.redwater.netdb.router.runtime.AsyncLogger;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 
 /** Closes resources in reverse order when a command ends, or earlier if the process gets SIGTERM, SIGINT or SIGHUP. */
 public final class ShutdownScope implements AutoCloseable {

@@ -1,6 +1,5 @@
 package net.redwater.netdb.cli.router;
 
-import net.redwater.netdb.router.runtime.AsyncLogger;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.ShutdownScope;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.http.HttpApiServer;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.slf4j.Logger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -2,7 +2,9 @@ package net.redwater.netdb.core.client;
 
 import java.util.function.LongPredicate;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordBody;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.ClockJump;
@@ -58,6 +60,14 @@ final class ResultTimeCheck {
                 return createFailure(body == null ? "the record has expired only by" : "the record is live only by");
             }
             body = getExcessOffsetMillis() < 0 ? wallBody : body;
+        }
+        long latestMillis = Math.max(clock.getSystemTimeMillis(), clock.getWallTimeMillis());
+        RecordHeader header = found.record().getHeader();
+        NetworkParameters parameters = context.network().parameters();
+        if (body != null && !header.isExpired(latestMillis) && parameters.hasExceededLifetime(header, latestMillis)) {
+            return new OperationResult.Unavailable("the record was signed with a lifetime of "
+                    + header.getLifetimeMillis() / 1000 + " s, and is older than the network's lifetime of "
+                    + parameters.getLifetimeMillis(header.type()) / 1000 + " s");
         }
         // A service whose entry points have all expired is as unreachable as one whose record has.
         return body == null

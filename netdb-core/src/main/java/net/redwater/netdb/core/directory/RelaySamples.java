@@ -72,8 +72,7 @@ public final class RelaySamples {
             for (int count = 0; count < maxCount && reader.getRemaining() > 0; count++) {
                 SignedRecord record = validator.validateAuthentic(reader.readSizedBytes());
                 RelayRecord relay = RelayRecord.parse(record, environment.transport());
-                if (relay != null
-                        && !record.getHeader().isExpired(environment.clock().getWallTimeMillis())) {
+                if (relay != null && validator.isUsable(record.getHeader())) {
                     relays.add(relay);
                 }
             }

@@ -31,6 +31,7 @@ public final class FloodfillServer implements RequestHandler {
             RequestType.FLOOD,
             RequestType.RECONCILE,
             RequestType.FETCH,
+            RequestType.MIGRATION,
             RequestType.ATTEST,
             RequestType.PROXY);
 
@@ -88,6 +89,7 @@ public final class FloodfillServer implements RequestHandler {
             case STORE, FLOOD -> replica.storeHandler.handleRequest(request);
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
+            case MIGRATION -> replica.migration.handleRequest(request);
             default ->
                 throw new IllegalArgumentException("request type is " + type + ", expected one of " + REQUEST_TYPES);
         }
@@ -124,6 +126,7 @@ public final class FloodfillServer implements RequestHandler {
         }
         if (replica != null) {
             replica.readinessTracker.handleMembershipChange();
+            replica.migration.handleMembershipChange();
         }
     }
 
@@ -134,9 +137,10 @@ public final class FloodfillServer implements RequestHandler {
     }
 
     private Replica createReplica(boolean isFoundersFirstStart) {
-        RecordStore store = new RecordStore(environment, network.parameters(), maxRecordCount);
+        SettingsHistory history = new SettingsHistory(environment, network);
+        RecordStore store = new RecordStore(environment, network, history, maxRecordCount);
         Placement placement = new Placement(membership, identity.key());
-        RecordAdmission admission = new RecordAdmission(environment, network);
+        RecordAdmission admission = new RecordAdmission(environment, network, history);
         ReplicaState state = new ReplicaState(environment, store, isFoundersFirstStart);
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
         Reconciler reconciler = new Reconciler(
@@ -148,8 +152,17 @@ public final class FloodfillServer implements RequestHandler {
                 store,
                 diskVerifier,
                 new FetchPacer(environment, loadControl));
+        RecordMigration migration = new RecordMigration(
+                environment,
+                membership,
+                placement,
+                directChannel,
+                reconciler,
+                history,
+                diskVerifier,
+                !state.gaps.isEmpty());
         ReadinessTracker readinessTracker = new ReadinessTracker(
-                environment, network.parameters(), membership, placement, state, diskVerifier, reconciler);
+                environment, network.parameters(), membership, placement, state, diskVerifier, reconciler, migration);
         Flooder flooder = new Flooder(
                 directChannel,
                 placement,
@@ -166,6 +179,7 @@ public final class FloodfillServer implements RequestHandler {
                 store,
                 placement,
                 readinessTracker,
+                migration,
                 new LookupHandler(environment, store, readinessTracker, placement, referralPolicy, attester),
                 new ProxyServer(
                         environment,
@@ -184,6 +198,7 @@ public final class FloodfillServer implements RequestHandler {
             RecordStore store,
             Placement placement,
             ReadinessTracker readinessTracker,
+            RecordMigration migration,
             LookupHandler lookupHandler,
             ProxyServer proxyServer,
             StoreHandler storeHandler,

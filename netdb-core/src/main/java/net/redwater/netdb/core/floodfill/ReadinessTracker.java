@@ -42,6 +42,7 @@ final class ReadinessTracker {
     private final Placement placement;
     private final ReplicaState state;
     private final DiskVerifier diskVerifier;
+    private final RecordMigration migration;
 
     /** Initially the start of this process, because the previous one may have served a catch-up. */
     private long servedCatchUpMillis;
@@ -93,7 +94,9 @@ final class ReadinessTracker {
             Placement placement,
             ReplicaState state,
             DiskVerifier diskVerifier,
-            Reconciler reconciler) {
+            Reconciler reconciler,
+            RecordMigration migration) {
+        this.migration = migration;
         this.environment = environment;
         this.membership = membership;
         this.placement = placement;
@@ -111,6 +114,10 @@ final class ReadinessTracker {
         table = membership.getTable();
         firstStartUnverified = state.isFirstStart();
         diskVerifier.setListener(this::handlePeerNews);
+        migration.setFinishListener(() -> {
+            catchUp.invalidateEvaluation();
+            scheduleEvaluation(0);
+        });
     }
 
     /** Returns how an answer for {@code routingKey} with {@code record} counts. */
@@ -173,6 +180,9 @@ final class ReadinessTracker {
     @Nullable
     String findProblem() {
         ReplicaRange range = placement.getRange(membership.getTable());
+        if (!range.isEmpty() && !migration.isFinished()) {
+            return "This floodfill is catching up: the network file has changed the routing keys, so it copies from all floodfills.";
+        }
         if (!range.isEmpty() && !isDiskUsable()) {
             return "This floodfill is catching up: it has not heard from enough other floodfills since its start.";
         }
@@ -222,7 +232,10 @@ final class ReadinessTracker {
     }
 
     private boolean isDiskUsable() {
-        return !plannedTables.isEmpty() && !firstStartUnverified && lossHandled == diskVerifier.isRolledBack();
+        return !plannedTables.isEmpty()
+                && !firstStartUnverified
+                && lossHandled == diskVerifier.isRolledBack()
+                && migration.isFinished();
     }
 
     /** Opens gaps for what the floodfill gains in {@code tables}, which are the current and the scheduled ones. */

@@ -13,9 +13,11 @@ import net.redwater.netdb.core.runtime.Environment;
 final class RecordAdmission {
     private final Environment environment;
     private final NetworkDefinition network;
+    private final SettingsHistory history;
     private final RecordValidator validator;
 
-    RecordAdmission(Environment environment, NetworkDefinition network) {
+    RecordAdmission(Environment environment, NetworkDefinition network, SettingsHistory history) {
+        this.history = history;
         this.environment = environment;
         this.network = network;
         validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
@@ -40,13 +42,17 @@ final class RecordAdmission {
     /** Admits a peer's record of any age, because both clocks may be ahead, and a catch-up must not leave it out (R7). */
     SignedRecord admitCopied(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        return requireMatch(routingKey, announcedStamp, validator.validateAuthentic(bytes));
+        SignedRecord record = validator.validateAuthentic(bytes);
+        RecordValidator.requireLifetime(
+                record.getHeader(),
+                history.getMaxLifetimeMillis(record.getHeader().type()));
+        return requireMatch(routingKey, announcedStamp, record);
     }
 
     private SignedRecord requireMatch(RoutingKey routingKey, VersionStamp announcedStamp, SignedRecord record)
             throws InvalidRecordException {
         if (announcedStamp.isNewerThan(record.getStamp())
-                || !network.getRoutingKeys(environment.crypto(), record).contains(routingKey)) {
+                || !history.getRoutingKeys(record).contains(routingKey)) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;

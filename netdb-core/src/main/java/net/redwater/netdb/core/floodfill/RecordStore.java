@@ -14,18 +14,19 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.record.VersionTerms;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class RecordStore {
 
     private final Environment environment;
     private final NetworkParameters parameters;
+    private final SettingsHistory history;
     private final int maxRecordCount;
     private final Map<RoutingKey, SignedRecord> records = new HashMap<>();
     private final Map<RoutingKey, PendingWrite> pendingWrites = new HashMap<>();
@@ -50,7 +52,8 @@ final class RecordStore {
     private final NavigableSet<Entry> entriesByPublishTime =
             new TreeSet<>(Comparator.comparingLong(Entry::publishTimeMillis).thenComparingLong(Entry::sequence));
     private final List<Consumer<RoutingKey>> commitListeners = new ArrayList<>();
-    private final List<byte[]> damagedKeys = new ArrayList<>();
+    private final List<RecordLoader.UnindexedRow> unindexedRows;
+    private final long loadMillis;
     /** The latest records that another of the same version has replaced. Their publishers may have been told SAVED. */
     private final Map<RoutingKey, SignedRecord> tiedRecords = new BoundedMap<>(MAX_TIED_RECORD_COUNT);
 
@@ -73,16 +76,18 @@ final class RecordStore {
             long deletionMillis,
             long resumeExpiryMillis) {}
 
-    RecordStore(Environment environment, NetworkParameters parameters, int maxRecordCount) {
+    RecordStore(Environment environment, NetworkDefinition network, SettingsHistory history, int maxRecordCount) {
         this.environment = environment;
-        this.parameters = parameters;
+        parameters = network.parameters();
+        this.history = history;
         this.maxRecordCount = maxRecordCount;
         storedCounter =
                 environment.metrics().getCounter("floodfill_stored_records", "Record versions written to disk.");
         failedWriteCounter = environment
                 .metrics()
                 .getCounter("floodfill_failed_writes", "Record writes that the disk failed or refused.");
-        environment.storage().load(Storage.Table.RECORDS, this::loadRecord);
+        loadMillis = environment.clock().getRunningMillis();
+        unindexedRows = new RecordLoader(environment, network, history).loadRecords(this::loadRecord);
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
     }
 
@@ -93,7 +98,7 @@ final class RecordStore {
 
     /** Returns whether the start found a row that does not parse or verify. The first sweep deletes such rows. */
     boolean hasDamagedRows() {
-        return !damagedKeys.isEmpty();
+        return unindexedRows.stream().anyMatch(RecordLoader.UnindexedRow::isDamaged);
     }
 
     @Nullable
@@ -253,32 +258,28 @@ final class RecordStore {
             removeRecord(routingKey);
             environment.storage().delete(Storage.Table.RECORDS, routingKey.toByteArray());
         }
-        for (byte[] key : damagedKeys) {
-            RoutingKey routingKey = key.length == RoutingKey.BYTES ? RoutingKey.read(new ByteReader(key)) : null;
-            if (!records.containsKey(routingKey) && !pendingWrites.containsKey(routingKey)) {
-                environment.storage().delete(Storage.Table.RECORDS, key);
-            }
-        }
-        damagedKeys.clear();
+        Predicate<RecordLoader.UnindexedRow> isObsolete = row -> loadMillis + row.retentionMillis() <= nowMillis;
+        unindexedRows.stream().filter(isObsolete).forEach(row -> deleteUnindexedRow(row.key()));
+        unindexedRows.removeIf(isObsolete);
     }
 
-    private void loadRecord(byte[] key, byte[] value) {
-        try {
-            SignedRecord record = SignedRecord.decode(environment.crypto(), value);
-            if (record.isIntact(environment.crypto())) {
-                addDurableRecord(RoutingKey.read(new ByteReader(key)), record, Long.MAX_VALUE);
-            } else {
-                damagedKeys.add(key);
-            }
-        } catch (MalformedMessageException exception) {
-            damagedKeys.add(key);
+    private void deleteUnindexedRow(byte[] key) {
+        RoutingKey routingKey = key.length == RoutingKey.BYTES ? RoutingKey.read(new ByteReader(key)) : null;
+        if (!records.containsKey(routingKey) && !pendingWrites.containsKey(routingKey)) {
+            environment.storage().delete(Storage.Table.RECORDS, key);
+        }
+    }
+
+    private void loadRecord(RoutingKey routingKey, SignedRecord record) {
+        if (supersedesDurableRecord(routingKey, record)) {
+            addDurableRecord(routingKey, record, Long.MAX_VALUE);
         }
     }
 
     private void addDurableRecord(RoutingKey routingKey, SignedRecord record, long maxRetentionMillis) {
         assert supersedesDurableRecord(routingKey, record) : "a record must supersede the one that it replaces";
         RecordHeader header = record.getHeader();
-        long retentionMillis = parameters.getRetentionMillis(header.type());
+        long retentionMillis = history.getRetentionMillis(header);
         long keptMillis = Math.max(Math.min(retentionMillis, maxRetentionMillis), getRetentionLeftMillis(routingKey));
         Entry previous = entriesByKey.get(routingKey);
         removeRecord(routingKey);

@@ -55,6 +55,14 @@ public record NetworkParameters(
         return Math.max(getRetentionMillis(RecordType.SERVICE), getRetentionMillis(RecordType.ROUTER));
     }
 
+    /**
+     * Returns whether {@code header} is older than the network's lifetime. It can still be unexpired if it was signed under a longer
+     * one, but no reader accepts it then, because a version that has superseded it may have been forgotten (R2).
+     */
+    public boolean hasExceededLifetime(RecordHeader header, long wallTimeMillis) {
+        return wallTimeMillis >= header.publishTimeMillis() + getLifetimeMillis(header.type());
+    }
+
     public boolean isRetained(RecordHeader header, long wallTimeMillis) {
         return wallTimeMillis < header.publishTimeMillis() + getRetentionMillis(header.type());
     }

@@ -69,6 +69,10 @@ public record RecordHeader(
         return delegation == null ? BYTES : BYTES + Delegation.BYTES;
     }
 
+    public long getLifetimeMillis() {
+        return expiresAtMillis - publishTimeMillis;
+    }
+
     public boolean isExpired(long nowMillis) {
         return nowMillis >= expiresAtMillis;
     }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.record;
 
+import java.time.Duration;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The one definition of a valid record, shared by floodfills and clients. */
 public final class RecordValidator {
+    /** By how much an earlier network file's lifetime may exceed the current one. It keeps every accepted expiry a valid date. */
+    private static final long MAX_LIFETIME_EXCESS_MILLIS = Duration.ofDays(365).toMillis();
+
     private final CryptoSuite crypto;
     private final Clock clock;
     private final NetworkParameters parameters;
@@ -20,7 +24,14 @@ public final class RecordValidator {
     /** Returns the record in {@code bytes} if it is authentic and has not expired. */
     public SignedRecord validateLive(byte[] bytes) throws InvalidRecordException {
         SignedRecord record = validateAuthentic(bytes);
+        requireLifetime(
+                record.getHeader(),
+                parameters.getLifetimeMillis(record.getHeader().type()));
         Delegation delegation = record.getHeader().delegation();
+        require(
+                delegation == null
+                        || !delegation.isIssuedAfter(record.getHeader().publishTimeMillis(), parameters),
+                RejectionReason.DELEGATION_FUTURE_DATED);
         require(
                 delegation == null || clock.getWallTimeMillis() < delegation.getExpiresAtMillis(),
                 RejectionReason.DELEGATION_EXPIRED);
@@ -28,7 +39,20 @@ public final class RecordValidator {
         return record;
     }
 
-    /** Returns the record in {@code bytes} even if it has expired, because it still supersedes older versions (R2). */
+    public static void requireLifetime(RecordHeader header, long maxLifetimeMillis) throws InvalidRecordException {
+        require(header.getLifetimeMillis() <= maxLifetimeMillis, RejectionReason.LIFETIME_TOO_LONG);
+    }
+
+    /** Returns whether a reader may use {@code header}, which {@link #validateAuthentic} has accepted, at this time. */
+    public boolean isUsable(RecordHeader header) {
+        long wallTimeMillis = clock.getWallTimeMillis();
+        return !header.isExpired(wallTimeMillis) && !parameters.hasExceededLifetime(header, wallTimeMillis);
+    }
+
+    /**
+     * Returns the record in {@code bytes} even if it has expired, because it still supersedes older versions (R2), and even if its
+     * lifetime is that of an earlier network file.
+     */
     public SignedRecord validateAuthentic(byte[] bytes) throws InvalidRecordException {
         require(bytes.length <= SignedRecord.MAX_BYTES, RejectionReason.OVERSIZED);
         SignedRecord record;
@@ -39,9 +63,7 @@ public final class RecordValidator {
         }
         RecordHeader header = record.getHeader();
         require(header.networkId() == parameters.networkId(), RejectionReason.WRONG_NETWORK);
-        require(
-                header.expiresAtMillis() - header.publishTimeMillis() <= parameters.getLifetimeMillis(header.type()),
-                RejectionReason.LIFETIME_TOO_LONG);
+        requireLifetime(header, parameters.getLifetimeMillis(header.type()) + MAX_LIFETIME_EXCESS_MILLIS);
         require(record.isIntact(crypto), RejectionReason.FORGED);
         Delegation delegation = header.delegation();
         if (delegation != null) {
@@ -60,8 +82,9 @@ public final class RecordValidator {
                 delegation.getMinVersion() <= header.version() && header.version() <= delegation.getMaxVersion(),
                 RejectionReason.VERSION_NOT_DELEGATED);
         require(header.expiresAtMillis() <= delegation.getExpiresAtMillis(), RejectionReason.DELEGATION_EXPIRED);
+        // The record may have been saved under a larger max_clock_skew.
         require(
-                !delegation.isIssuedAfter(header.publishTimeMillis(), parameters),
+                !delegation.isIssuedAfter(Math.max(header.publishTimeMillis(), clock.getWallTimeMillis()), parameters),
                 RejectionReason.DELEGATION_FUTURE_DATED);
     }
 

@@ -44,12 +44,16 @@ public record NetworkDefinition(
     /** Returns the routing key of every epoch in which a reader may need {@code record} (R3), oldest first. */
     public List<RoutingKey> getRoutingKeys(CryptoSuite crypto, SignedRecord record) {
         RecordHeader header = record.getHeader();
+        return getRoutingKeys(crypto, record, header.publishTimeMillis() + parameters.getLifetimeMillis(header.type()));
+    }
+
+    /** Returns the routing keys that {@code record} would have if it were live until {@code expiresAtMillis}. */
+    public List<RoutingKey> getRoutingKeys(CryptoSuite crypto, SignedRecord record, long expiresAtMillis) {
+        RecordHeader header = record.getHeader();
         // A version may inherit a publish time that is one skew ahead of its signer, and a reader may be another
         // behind.
         long startMillis = header.publishTimeMillis() - 2 * parameters.maxClockSkewMillis();
-        long endMillis = header.publishTimeMillis()
-                + parameters.getLifetimeMillis(header.type())
-                + parameters.maxClockSkewMillis();
+        long endMillis = expiresAtMillis + parameters.maxClockSkewMillis();
         return LongStream.rangeClosed(
                         epochSchedule.getEpoch(record.getKey(), startMillis),
                         epochSchedule.getEpoch(record.getKey(), endMillis))

@@ -13,6 +13,7 @@ public enum RequestType {
     ATTEST(6),
     PROXY(7),
 
+    MIGRATION(15),
     // Membership: 16 to 31.
     MEMBERSHIP(16),
 
@@ -60,7 +61,12 @@ public enum RequestType {
 
     /** Returns whether the type is served only to floodfills, so that its sender must authenticate itself. */
     public boolean isForFloodfillsOnly() {
-        return this == FLOOD || this == RECONCILE || this == FETCH || this == ATTEST || this == DIAL_BACK_FORWARD;
+        return this == FLOOD
+                || this == RECONCILE
+                || this == FETCH
+                || this == ATTEST
+                || this == MIGRATION
+                || this == DIAL_BACK_FORWARD;
     }
 
     public int getCode() {

@@ -14,7 +14,10 @@ import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
 import net.redwater.netdb.core.membership.TableState;
+import net.redwater.netdb.core.record.BodyCodec;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -38,6 +41,7 @@ class ClientTest {
                 "MALFORMED",
                 "ROLLED_BACK",
                 "FUTURE_DATED",
+                "LIFETIME_TOO_LONG",
                 "EXPIRED",
                 "ENTRY_POINTS_EXPIRED",
                 "DELEGATION_SUPERSEDED",
@@ -48,6 +52,21 @@ class ClientTest {
     void refusesAnInvalidRecordThatEveryReplicaServes(RejectionReason reason) {
         serveEverywhere(fixture.records.createInvalid(reason, nowMillis));
         assertThat(fixture.lookup()).isEqualTo(new OperationResult.Rejected(reason));
+    }
+
+    /** It may have been saved under an earlier network file. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, FOUND", "1, 660000, UNAVAILABLE", "366, 0, REJECTED"})
+    void recordWithALongerLifetimeIsReturnedOnlyForTheCurrentOne(
+            long lifetimeDays, long ageMillis, OperationResult.Status expectedStatus) {
+        NetworkParameters former =
+                new NetworkParameters(7, 0, lifetimeDays * TestRecords.DAY_MILLIS, 1000, 1000, false);
+        ServiceIdentity service = fixture.records.service;
+        byte[] body = BodyCodec.encode(fixture.clientRouter.host.getEnvironment(), service, TestRecords.createBody(1));
+        serveEverywhere(
+                SignedRecord.sign(fixture.records.crypto, former, service, nowMillis, nowMillis - ageMillis, body));
+
+        assertThat(fixture.lookup().getStatus()).isEqualTo(expectedStatus);
     }
 
     /** The record is authentic, and it may be this router's clock that is wrong. */

@@ -48,7 +48,6 @@ class ChangedTimeTest {
     }
 
     @Test
-    @KnownIssue(bug = "78", failure = "lookup of the live record")
     void changedRotationPeriodDeniesNoRecord() {
         saveRecord();
         NetworkDefinition former = network.getDefinition();

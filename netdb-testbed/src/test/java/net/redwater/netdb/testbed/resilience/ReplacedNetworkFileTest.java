@@ -11,7 +11,6 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** All routers restart with another network file, and keep the records that they stored under the previous one. */
@@ -26,7 +25,6 @@ class ReplacedNetworkFileTest {
     private final ServiceRecord record = network.createRecord();
 
     @Test
-    @KnownIssue(bug = "100", failure = "LIFETIME_TOO_LONG")
     void liveRecordIsNotRejectedAfterTheLifetimeIsShortened() {
         assertSaved(host, service, record);
         restartRouters(parameters.networkId(), SHORTER_LIFETIME_MILLIS);
@@ -36,7 +34,6 @@ class ReplacedNetworkFileTest {
     }
 
     @Test
-    @KnownIssue(bug = "100", failure = "LIFETIME_TOO_LONG")
     void hostReplacesItsRecordAfterTheLifetimeIsShortened() {
         assertSaved(host, service, record);
         restartRouters(parameters.networkId(), SHORTER_LIFETIME_MILLIS);

@@ -25,6 +25,8 @@ public record SharedSettings(List<Long> values) {
             "rotation_spread",
             PREFIX_RULES_NAME);
 
+    private static final List<String> ROUTING_NAMES = List.of("max_clock_skew", "rotation_period", "rotation_spread");
+
     public static final int BYTES = NAMES.size() * Long.BYTES;
 
     public static SharedSettings of(NetworkDefinition network) {
@@ -57,6 +59,13 @@ public record SharedSettings(List<Long> values) {
 
     public int computeChecksum() {
         return Checksums.computeCrc32c(encode());
+    }
+
+    /** Returns whether a record that was signed under {@code other} needs the same routing keys under these settings (R3). */
+    public boolean hasSameRoutingKeys(SharedSettings other) {
+        return ROUTING_NAMES.stream()
+                .map(NAMES::indexOf)
+                .allMatch(index -> values.get(index).equals(other.values.get(index)));
     }
 
     /** Returns a clause that names each setting in which {@code peerSettings} differ, with both values. */

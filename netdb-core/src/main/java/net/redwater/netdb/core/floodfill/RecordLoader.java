@@ -1,0 +1,80 @@
+package net.redwater.netdb.core.floodfill;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+/** Reads the stored records, and gives each the routing keys that it has under the current network file. It changes no row. */
+final class RecordLoader {
+    /**
+     * A row that no routing key of the store stands for.
+     *
+     * @param retentionMillis for how long it must stay on the disk; 0 if it is damaged
+     */
+    record UnindexedRow(byte[] key, long retentionMillis) {
+        boolean isDamaged() {
+            return retentionMillis == 0;
+        }
+    }
+
+    private record Row(RoutingKey storedKey, SignedRecord record, List<RoutingKey> currentKeys) {}
+
+    private final Environment environment;
+    private final NetworkDefinition network;
+    private final SettingsHistory history;
+    private final List<Row> rows = new ArrayList<>();
+    private final List<UnindexedRow> unindexedRows = new ArrayList<>();
+
+    RecordLoader(Environment environment, NetworkDefinition network, SettingsHistory history) {
+        this.environment = environment;
+        this.network = network;
+        this.history = history;
+    }
+
+    /** Passes each record to {@code visitor}, once per routing key. After a change of the settings, several may have the same key. */
+    List<UnindexedRow> loadRecords(BiConsumer<RoutingKey, SignedRecord> visitor) {
+        environment.storage().load(Storage.Table.RECORDS, this::readRow);
+        for (Row row : rows) {
+            boolean isCurrent = row.currentKeys.contains(row.storedKey);
+            List<RoutingKey> routingKeys =
+                    isCurrent && !history.hasRoutingChanged() ? List.of(row.storedKey) : row.currentKeys;
+            routingKeys.forEach(routingKey -> visitor.accept(routingKey, row.record));
+            if (!isCurrent) {
+                unindexedRows.add(new UnindexedRow(
+                        row.storedKey.toByteArray(), history.getRetentionMillis(row.record.getHeader())));
+            }
+        }
+        return unindexedRows;
+    }
+
+    private void readRow(byte[] key, byte[] value) {
+        try {
+            SignedRecord record = SignedRecord.decode(environment.crypto(), value);
+            if (record.isIntact(environment.crypto())) {
+                addRow(RoutingKey.read(new ByteReader(key)), record);
+            } else {
+                unindexedRows.add(new UnindexedRow(key, 0));
+            }
+        } catch (MalformedMessageException exception) {
+            unindexedRows.add(new UnindexedRow(key, 0));
+        }
+    }
+
+    private void addRow(RoutingKey storedKey, SignedRecord record) {
+        RecordHeader header = record.getHeader();
+        List<RoutingKey> currentKeys = List.of();
+        if (header.networkId() == network.parameters().networkId()) {
+            history.inspectRecord(storedKey, record);
+            currentKeys = history.getRoutingKeys(record);
+        }
+        rows.add(new Row(storedKey, record, currentKeys));
+    }
+}

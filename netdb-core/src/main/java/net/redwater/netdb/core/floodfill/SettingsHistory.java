@@ -1,0 +1,177 @@
+package net.redwater.netdb.core.floodfill;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
+
+/** What a floodfill remembers of earlier network files, until the records that were saved under them have expired. */
+final class SettingsHistory {
+    private static final byte[] ROW_KEY = "network settings".getBytes(StandardCharsets.US_ASCII);
+
+    private final Environment environment;
+    private final NetworkDefinition network;
+    private final NetworkParameters parameters;
+    private final SharedSettings settings;
+
+    /** Empty on a new disk, and on one of a release that did not store the settings. */
+    private byte[] storedRow = {};
+
+    private long maxServiceLifetimeMillis;
+    private long maxRouterLifetimeMillis;
+    private boolean routingChanged;
+    private boolean migrationPending;
+
+    SettingsHistory(Environment environment, NetworkDefinition network) {
+        this.environment = environment;
+        this.network = network;
+        parameters = network.parameters();
+        settings = SharedSettings.of(network);
+        resetLifetimes();
+        environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
+            if (Arrays.equals(key, ROW_KEY)) {
+                loadRow(value);
+            }
+        });
+    }
+
+    int computeSettingsChecksum() {
+        return settings.computeChecksum();
+    }
+
+    /** Takes a stored record as evidence of the earlier settings, if those are not stored themselves. */
+    void inspectRecord(RoutingKey storedKey, SignedRecord record) {
+        if (storedRow.length == 0) {
+            raiseLifetime(record.getHeader().type(), record.getHeader().getLifetimeMillis());
+            if (!getRoutingKeys(record).contains(storedKey)) {
+                recordRoutingChange();
+            }
+        }
+    }
+
+    /** Returns the longest lifetime of {@code type} under which a record that is still live may have been saved. */
+    long getMaxLifetimeMillis(RecordType type) {
+        return type == RecordType.SERVICE ? maxServiceLifetimeMillis : maxRouterLifetimeMillis;
+    }
+
+    /** Returns the current lifetime, or the longer one under which {@code header} was signed. */
+    private long getLifetimeMillis(RecordHeader header) {
+        return Math.max(
+                parameters.getLifetimeMillis(header.type()),
+                Math.min(header.getLifetimeMillis(), getMaxLifetimeMillis(header.type())));
+    }
+
+    long getRetentionMillis(RecordHeader header) {
+        return getLifetimeMillis(header) + 2 * parameters.maxClockSkewMillis();
+    }
+
+    /** Returns the current routing keys of {@code record} for that lifetime. */
+    List<RoutingKey> getRoutingKeys(SignedRecord record) {
+        RecordHeader header = record.getHeader();
+        return network.getRoutingKeys(
+                environment.crypto(), record, header.publishTimeMillis() + getLifetimeMillis(header));
+    }
+
+    long getMaxRetentionMillis() {
+        return Math.max(maxServiceLifetimeMillis, maxRouterLifetimeMillis) + 2 * parameters.maxClockSkewMillis();
+    }
+
+    /** Returns whether live records may have been saved under other routing keys than they have now. */
+    boolean hasRoutingChanged() {
+        return routingChanged;
+    }
+
+    /** Returns whether this floodfill may lack such records of its range. */
+    boolean isMigrationPending() {
+        return migrationPending;
+    }
+
+    void finishMigration() {
+        migrationPending = false;
+        saveRow();
+    }
+
+    /** Stores the current settings, once the other floodfills have confirmed them. {@code expiryListener} runs when the history is dropped. */
+    void confirmSettings(Runnable expiryListener) {
+        saveRow();
+        if (routingChanged
+                || maxServiceLifetimeMillis > parameters.serviceLifetimeMillis()
+                || maxRouterLifetimeMillis > parameters.routerLifetimeMillis()) {
+            expireAt(environment.clock().getRunningMillis() + getMaxRetentionMillis(), expiryListener);
+        }
+    }
+
+    /** A shared clock step looks like a suspend, which advances the timers, so {@code endMillis} is in running time. */
+    private void expireAt(long endMillis, Runnable expiryListener) {
+        long delayMillis = endMillis - environment.clock().getRunningMillis();
+        if (delayMillis > 0) {
+            environment.scheduler().schedule(delayMillis, () -> expireAt(endMillis, expiryListener));
+            return;
+        }
+        resetLifetimes();
+        routingChanged = false;
+        finishMigration();
+        expiryListener.run();
+    }
+
+    private void recordRoutingChange() {
+        routingChanged = true;
+        migrationPending = true;
+    }
+
+    private void resetLifetimes() {
+        maxServiceLifetimeMillis = parameters.serviceLifetimeMillis();
+        maxRouterLifetimeMillis = parameters.routerLifetimeMillis();
+    }
+
+    private void raiseLifetime(RecordType type, long lifetimeMillis) {
+        if (type == RecordType.SERVICE) {
+            maxServiceLifetimeMillis = Math.max(maxServiceLifetimeMillis, lifetimeMillis);
+        } else {
+            maxRouterLifetimeMillis = Math.max(maxRouterLifetimeMillis, lifetimeMillis);
+        }
+    }
+
+    private void saveRow() {
+        byte[] row = new ByteWriter()
+                .writeBytes(settings.encode())
+                .writeLong(maxServiceLifetimeMillis)
+                .writeLong(maxRouterLifetimeMillis)
+                .writeBoolean(routingChanged)
+                .writeBoolean(migrationPending)
+                .toByteArray();
+        if (!Arrays.equals(row, storedRow)) {
+            storedRow = row;
+            environment.storage().put(Storage.Table.ROUTER_STATE, ROW_KEY, row, Storage.WriteCallback.NONE);
+        }
+    }
+
+    private void loadRow(byte[] row) {
+        try {
+            ByteReader reader = new ByteReader(row);
+            SharedSettings storedSettings = SharedSettings.decode(reader.readBytes(SharedSettings.BYTES));
+            raiseLifetime(RecordType.SERVICE, reader.readLong());
+            raiseLifetime(RecordType.ROUTER, reader.readLong());
+            routingChanged = reader.readBoolean();
+            migrationPending = reader.readBoolean();
+            if (!settings.hasSameRoutingKeys(storedSettings)) {
+                recordRoutingChange();
+            }
+            storedRow = row;
+        } catch (MalformedMessageException exception) {
+            resetLifetimes();
+            recordRoutingChange();
+        }
+    }
+}
