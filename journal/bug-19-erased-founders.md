@@ -24,6 +24,26 @@ Both scripts now show one table of 12 and no `NOT_FOUND`.
 
 **Cost.** A new message, up to one request a second per floodfill in a network that has grown, and up to 16 rows of 6 KB in `state.db`. Founders that are erased together wait 5 s.
 
-**Still open.** In one history, all founders of a network that never grew are erased. In another, the network grew, and every later floodfill is down or behind a partition. The
-founders have the same disks and receive the same datagrams in both. The first must restart, and in the second that denies live records until a later floodfill gets through.
-`MembershipChangeTest.erasedFoundersThatNoLaterFloodfillReachesDenyNoRecord` is expected to fail.
+## Behind a partition
+
+Two histories give the founders the same disks and the same datagrams:
+
+1. The network never grew, or its later floodfills have left. The founders lose their disks, or are restored from backups.
+2. The network grew. The founders lose their disks, or are restored to a time before the growth, while every later floodfill is down or behind a partition.
+
+In 1 they must serve again. With restored disks 1 cannot even be told from a plain restart, which promise 1 covers. In 2 the same steps deny the records that the later floodfills hold,
+to every router that has no other source of the table. `MembershipChangeTest.erasedFoundersThatNoLaterFloodfillReachesDenyNoRecord` is expected to fail.
+
+Two neighboring cases can be told apart, and are fixed:
+
+| Case | Cause | Fix | Test in `RosterBackupTest` |
+|---|---|---|---|
+| A router has kept the grown roster | It took the founders' fresh votes for the removal of all later members. | Founders that have seen that removal remember it. Others flag their votes, which such a router ignores. | `routerThatKnowsTheLaterMembersDoesNotFollowErasedFoundersWithoutARecovery` |
+| The erased founders restart again | Their stored own entry passed for a confirmed roster, so they waited for no backup. | The entry is stored only with the first table. | `erasedFoundersThatRestartBeforeTheirFirstTableStillAwaitABackup` |
+
+The flag counts only if the later members would make a split. Fewer cannot serve alone, and one false entry from a lucky liar must not lock a router out.
+
+**Cost.** A vote flag. If the later floodfills are gone for good and the founders do not remember their removal, routers that still list them need the founders to declare a recovery.
+
+**Not covered.** Founders that admit a volunteer before any holder reaches them, which takes a probation, stay a second network. They could recognize the older backup, but not whether its network
+or their own is the one to keep, and a former member could replay it. Founders that lose only `state.db` could learn of the growth from the ranges in `records.db`; that was not built.

@@ -87,12 +87,19 @@ final class Placement {
                         routingKey, commonTable, member -> membership.mayBeSeparated(member.getPosition()));
     }
 
-    /** Returns whether this floodfill has joined a group since {@code previousTable}, in which the separated members make a read. */
+    /**
+     * Returns whether this floodfill has joined a group since {@code previousTable}, in which the separated members make a read. If the
+     * groups have shrunk, every member takes over from the removed ones.
+     */
     private boolean hasJoinedReadableGroups(
             RoutingKey routingKey, FloodfillTable previousTable, Predicate<Contact> isSeparated) {
         ReplicaGroups previous = previousTable.getReplicas(routingKey);
-        int groupMask = membership.getTable().getReplicas(routingKey).getGroupMask(getPosition());
-        return (groupMask & ~previous.getGroupMask(getPosition())) != 0 && QuorumPolicy.isRead(previous, isSeparated);
+        ReplicaGroups current = membership.getTable().getReplicas(routingKey);
+        int joinedMask = CatchUpRules.getGapGroupMask(
+                previous.getGroupMask(getPosition()),
+                current.getGroupMask(getPosition()),
+                current.closest().size() < previous.closest().size());
+        return joinedMask != 0 && QuorumPolicy.isRead(previous, isSeparated);
     }
 
     /**

@@ -118,7 +118,7 @@ public final class Membership implements MembershipView, RequestHandler {
         backupHolder = new BackupHolder(context, local, store);
         backupIssuer = new BackupIssuer(context, local, store, this::handleRosterRestore);
         hotKeyRegistry = new HotKeyRegistry(context, local);
-        server = new RosterServer(context, local, hotKeyRegistry, clockHistory);
+        server = new RosterServer(context, local, hotKeyRegistry, clockHistory, backupIssuer::getGrowthMemory);
         prober = new Prober(context);
 
         ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, clockHistory, this::reconcileState);
@@ -379,6 +379,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 dispatchToMaintainer(request, active -> active.getGossip().handleGossipRequest(request));
             case GET_ANNOUNCEMENTS ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
+            case CHECK_LOSS -> dispatchToMaintainer(request, active -> active.handleLossCheck(request, reader));
             case ANNOUNCE -> dispatchToMaintainer(request, active -> active.handleAnnouncement(request, reader));
             case PROBE_INDIRECTLY ->
                 dispatchToMaintainer(
@@ -428,6 +429,9 @@ public final class Membership implements MembershipView, RequestHandler {
                     adopted, result.ownEntryDisputed(), result.freshlyConfirmed(), result.startMonotonicMillis());
             otherSettings = null;
             reconcileState();
+            if (result.availability().laterMembersLeft()) {
+                backupIssuer.recordReportedDeparture();
+            }
             if (local.isRemovalPossible()) {
                 removalTimer.cancel();
                 removalTimer = context.schedule(

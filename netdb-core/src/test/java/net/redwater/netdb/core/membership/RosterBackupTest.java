@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the holders of a founder's backups can and cannot make it believe. */
 class RosterBackupTest {
@@ -88,6 +90,76 @@ class RosterBackupTest {
         cluster.waitForAgreement(70, 10_000);
     }
 
+    @Test
+    void routerThatKnowsTheLaterMembersDoesNotFollowErasedFoundersWithoutARecovery() {
+        admitVolunteers(3, 7);
+        MembershipRouter reader = cluster.getRouter(8);
+        cluster.getRouters(3, 7).forEach(MembershipRouter::crash);
+
+        eraseFounders();
+
+        cluster.assertThroughout(
+                150_000, router -> assertThat(reader.getFloodfills()).hasSize(7));
+        assertThat(reader.getMembership().isReadable()).isFalse();
+        cluster.declareSurvivors(founders);
+        founders.forEach(MembershipRouter::restart);
+        cluster.waitForAgreement(3, 20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void foundersWhoseDisksWereReplacedInTurnRefuseAnObsoleteBackup(int replacedCount) {
+        admitVolunteers(3, 6);
+        for (int index = 3; index < 6; index++) {
+            cluster.getRouter(index).crash();
+            cluster.waitForAgreement(8 - index, 110_000);
+        }
+        for (MembershipRouter founder : founders.subList(0, replacedCount)) {
+            cluster.advanceTime(30_000);
+            eraseRouter(founder);
+        }
+        cluster.advanceTime(30_000);
+
+        holder.restart();
+
+        cluster.assertThroughout(
+                20_000,
+                router -> assertThat(founders)
+                        .allMatch(founder -> founder.getMembership().isWritable()));
+        assertThat(getBackups()).isEmpty();
+    }
+
+    @Test
+    void routerThatWasStoppedFollowsFoundersThatSawTheLaterMembersLeave() {
+        admitVolunteers(3, 7);
+        MembershipRouter reader = cluster.getRouter(8);
+        cluster.advanceTime(5000);
+        reader.crash();
+        cluster.getRouters(3, 7).forEach(router -> router.getMembership().optOut());
+        cluster.waitForAgreement(3, 110_000);
+        cluster.getRouters(3, 8).forEach(MembershipRouter::crash);
+        founders.forEach(MembershipRouter::restart);
+
+        reader.restart();
+
+        cluster.waitForAgreement(3, 10_000);
+    }
+
+    @Test
+    void erasedFoundersThatRestartBeforeTheirFirstTableStillAwaitABackup() {
+        admitVolunteers(3, 7);
+        cluster.partition(founders);
+        eraseFounders();
+        cluster.advanceTime(2000);
+
+        founders.forEach(MembershipRouter::restart);
+
+        cluster.advanceTime(3000);
+        assertThat(founders).noneMatch(founder -> founder.getMembership().isReadable());
+        cluster.healPartition();
+        cluster.waitForAgreement(7, 15_000);
+    }
+
     private List<byte[]> getBackups() {
         return holder.getStoredRows().entrySet().stream()
                 .filter(row -> row.getKey()[0] == 'b')
@@ -101,10 +173,12 @@ class RosterBackupTest {
     }
 
     private void eraseFounders() {
-        for (MembershipRouter founder : founders) {
-            founder.crash();
-            founder.getStoredRows().clear();
-            founder.restart();
-        }
+        founders.forEach(RosterBackupTest::eraseRouter);
+    }
+
+    private static void eraseRouter(MembershipRouter router) {
+        router.crash();
+        router.getStoredRows().clear();
+        router.restart();
     }
 }

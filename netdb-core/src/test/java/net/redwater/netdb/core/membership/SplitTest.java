@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -11,6 +12,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outages of a third of the floodfills or more, in which neither side is cut off (R15). */
 class SplitTest {
@@ -158,6 +160,76 @@ class SplitTest {
 
         cluster.assertThroughout(
                 120_000, router -> assertThat(router.getFloodfills()).isEqualTo(expected));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void sidesThatOneFloodfillBridgesDoNotRemoveEachOther(int sideSize) {
+        MembershipCluster cluster = MembershipCluster.start(2 * sideSize + 1, 0);
+        separateSides(cluster, cluster.getRouters(0, sideSize), cluster.getRouters(sideSize + 1, 2 * sideSize + 1));
+
+        cluster.assertThroughout(
+                MembershipCluster.LOSS_TIMEOUT_MILLIS + 120_000,
+                router -> assertThat(router.getFloodfills()).hasSize(2 * sideSize + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sideThatHasJustLostItsBridgeIsRemovedOnlyAfterItsLease(boolean bridgeRestarts) {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        List<MembershipRouter> minority = cluster.getRouters(5, 9);
+        separateSides(cluster, cluster.getRouters(0, 4), minority);
+        cluster.advanceTime(MembershipCluster.LOSS_TIMEOUT_MILLIS + 60_000);
+
+        cluster.partition(minority);
+        if (bridgeRestarts) {
+            cluster.getRouter(4).restart();
+        }
+
+        cluster.waitUntil(
+                () -> cluster.getRouters(0, 5).stream()
+                        .anyMatch(router -> router.getFloodfills().size() < 9),
+                MembershipCluster.LOSS_TIMEOUT_MILLIS + 60_000);
+        assertThat(minority).noneMatch(router -> router.getMembership().isReadable());
+    }
+
+    @Test
+    void memberThatChangesSidesRenewsNoLeaseOfARemovedMinority() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        List<MembershipRouter> minority = cluster.getRouters(0, 4);
+        cluster.partition(minority);
+        cluster.advanceTime(MembershipCluster.LOSS_TIMEOUT_MILLIS + 60_000);
+        assertThat(cluster.getRouter(4).getFloodfills()).hasSize(5);
+
+        cluster.partition(cluster.getRouters(0, 5));
+
+        cluster.assertThroughout(
+                120_000,
+                router -> assertThat(minority)
+                        .noneMatch(removed -> removed.getMembership().isReadable()));
+    }
+
+    @Test
+    void removalOfALostThirdKeepsThreeMembersSoThatVolunteersCanJoin() {
+        MembershipCluster cluster = MembershipCluster.start(5, 3);
+        cluster.getRouters(0, 2).forEach(MembershipRouter::crash);
+        cluster.getRouters(2, 4).forEach(router -> router.getMembership().optOut());
+
+        cluster.waitForAgreement(3, MembershipCluster.LOSS_TIMEOUT_MILLIS + 70_000);
+
+        cluster.getRouters(5, 8).forEach(MembershipRouter::optIn);
+        cluster.waitForAgreement(4, MembershipCluster.ESTABLISHMENT_MILLIS + 110_000);
+    }
+
+    private static void separateSides(
+            MembershipCluster cluster, List<MembershipRouter> left, List<MembershipRouter> right) {
+        Set<Endpoint> leftEndpoints = MembershipCluster.getEndpoints(left);
+        Set<Endpoint> rightEndpoints = MembershipCluster.getEndpoints(right);
+        BiPredicate<Endpoint, Endpoint> isCut =
+                (first, second) -> leftEndpoints.contains(first) && rightEndpoints.contains(second);
+        cluster.getNetwork()
+                .setFilter(datagram -> !isCut.test(datagram.source(), datagram.destination())
+                        && !isCut.test(datagram.destination(), datagram.source()));
     }
 
     @Test

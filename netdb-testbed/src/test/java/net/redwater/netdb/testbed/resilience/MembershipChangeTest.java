@@ -78,6 +78,35 @@ class MembershipChangeTest {
                 .anyMatch(problem -> problem.contains("split"));
     }
 
+    @Test
+    void readerThatIsCutOffWithRemovedOptOutsMissesNoSaveOfARestartedPublisher() {
+        SimulatedNetwork network = startNetwork(8);
+        Map<ServiceIdentity, ServiceRecord> records = growAndPublish(network, 0);
+        List<SimulatedRouter> leaving = network.getRouters().subList(0, 5);
+        SimulatedRouter reader = network.getRouter(9);
+        SimulatedRouter publisher = network.getRouter(19);
+        leaving.forEach(router -> router.getNode().getMembership().optOut());
+        publisher.crash();
+        network.runUntil(
+                () -> network.getRouters().subList(5, 8).stream()
+                        .allMatch(router ->
+                                router.getNode().getMembership().getTable().size() == 3),
+                100_000);
+        network.partitionRouters(Stream.concat(leaving.stream(), network.getRouters().subList(9, 14).stream())
+                .toList());
+        publisher.eraseDisk();
+        publisher.start();
+
+        for (int index = 0; index < 6; index++) {
+            ServiceIdentity service = network.createService();
+            if (publisher.publish(service, network.createRecord()) instanceof OperationResult.Saved) {
+                assertThat(reader.lookup(service.address()).getStatus()).isNotEqualTo(OperationResult.Status.NOT_FOUND);
+            }
+        }
+        network.removePartitions();
+        assertRecovered(network, reader, 3, records);
+    }
+
     @ParameterizedTest
     @CsvSource({"3, 3, 9, 0", "3, 2, 9, 0", "3, 3, 1, 0", "7, 7, 3, 0", "3, 3, 9, 150000"})
     void erasedFoundersReturnToTheGrownNetwork(int founderCount, int erasedCount, int laterCount, long downtimeMillis) {

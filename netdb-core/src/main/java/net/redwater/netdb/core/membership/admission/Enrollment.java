@@ -38,6 +38,7 @@ public final class Enrollment {
     private int unadmittedProbeCount;
     private long entryId;
     private boolean optedOut;
+    private boolean entryUnsaved;
 
     public Enrollment(MembershipContext context, LocalRoster local, MembershipStore store) {
         this.context = context;
@@ -102,6 +103,9 @@ public final class Enrollment {
         Member listed = local.getRoster().findMember(context.identity().key());
         if (entry == null && listed != null) {
             setEntry(listed);
+        }
+        if (entryUnsaved) {
+            saveEntry();
         }
         if (!isOptedIn()) {
             stopAnnouncing();
@@ -179,8 +183,10 @@ public final class Enrollment {
         }
     }
 
+    /** A stored entry shows the next start that the roster was confirmed, so it is stored only after that. */
     private void saveEntry() {
-        if (entry != null) {
+        entryUnsaved = local.lacksTable() || local.isErased();
+        if (entry != null && !entryUnsaved) {
             store.put(MembershipStore.RowKind.OWN_ENTRY, 0, new StoredEntry(optedOut, entry).encode());
         }
     }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
@@ -27,6 +28,7 @@ public final class BackupIssuer {
     private @Nullable Roster observedRoster;
     private int failedPollCount;
     private boolean polled;
+    private boolean departureKnown;
 
     public BackupIssuer(MembershipContext context, LocalRoster local, MembershipStore store, Runnable restoreListener) {
         this.context = context;
@@ -36,13 +38,40 @@ public final class BackupIssuer {
     }
 
     public void load() {
-        store.loadTimes(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME)
-                .forEach(wallMillis -> obsoleteWallMillis = wallMillis);
+        for (long wallMillis : store.loadTimes(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME)) {
+            obsoleteWallMillis = wallMillis;
+            departureKnown = true;
+        }
     }
 
     /** No backup is restored before the seeds and the founders have been polled, because they may know the current roster. */
     public void recordPoll(boolean succeeded) {
         polled = polled || succeeded || ++failedPollCount == INITIAL_POLL_COUNT;
+    }
+
+    public GrowthMemory getGrowthMemory() {
+        if (!context.isFounder(context.getOwnPosition())
+                || backup != null
+                || local.getOrigin() == LocalRoster.Origin.BACKUP) {
+            return GrowthMemory.NONE;
+        }
+        if (departureKnown) {
+            return GrowthMemory.LATER_MEMBERS_LEFT;
+        }
+        return context.network().recovery() == null ? GrowthMemory.ONLY_FOUNDERS : GrowthMemory.NONE;
+    }
+
+    /** Notes that the founders which have just confirmed the roster saw the last later member leave. A lost disk has forgotten that. */
+    public void recordReportedDeparture() {
+        if (!departureKnown && backup == null && context.isFounder(context.getOwnPosition())) {
+            recordDeparture(Math.max(context.getWallMillis(), obsoleteWallMillis + 1));
+        }
+    }
+
+    private void recordDeparture(long wallMillis) {
+        departureKnown = true;
+        obsoleteWallMillis = wallMillis;
+        store.putTime(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME, wallMillis);
     }
 
     public void handleRosterChange() {
@@ -60,8 +89,7 @@ public final class BackupIssuer {
             }
         } else if (backup != null) {
             backup = null;
-            obsoleteWallMillis = wallMillis;
-            store.putTime(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME, wallMillis);
+            recordDeparture(wallMillis);
         }
     }
 

@@ -249,6 +249,14 @@ final class DepartureTracker {
         return suspect != null && suspect.isSilent();
     }
 
+    /** Returns whether the member at {@code position} has failed every probe for {@code minSilenceMillis} of running time. */
+    boolean isSilentFor(long position, long minSilenceMillis) {
+        Suspect suspect = suspects.get(position);
+        return suspect != null
+                && suspect.isSilent()
+                && context.clock().getRunningMillis() - suspect.firstFailureRunningMillis >= minSilenceMillis;
+    }
+
     boolean isOptedOut(long position) {
         Suspect suspect = suspects.get(position);
         return suspect != null && suspect.isSilent() && suspect.optedOut;
@@ -290,8 +298,7 @@ final class DepartureTracker {
 
     /** Returns the members that have failed every probe for {@code minSilenceMillis} of running time. */
     List<Member> getSilentMembers(long minSilenceMillis) {
-        return findMembers(
-                suspect -> context.clock().getRunningMillis() - suspect.firstFailureRunningMillis >= minSilenceMillis);
+        return findMembers(suspect -> isSilentFor(suspect.member.getPosition(), minSilenceMillis));
     }
 
     /** The time by which the slot clock jumps is no silence, even if it passes for a suspend: nothing was probed in it (R8). */

@@ -4,6 +4,7 @@ import java.util.List;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.TableReachability;
 
 /**
@@ -16,8 +17,10 @@ final class RemovalGuard {
             SlotSchedule.REMOVAL_DELAY_MILLIS + SlotSchedule.MAX_READ_LAG_MILLIS;
 
     private static final long MAX_REPLY_AGE_MILLIS = 120_000;
+    private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
     private final MembershipContext context;
+    private final MembershipStore store;
     private final Prober prober;
     private boolean open;
     private long closedMillis;
@@ -25,10 +28,33 @@ final class RemovalGuard {
     /** In running time, because a clock step that passes for a suspend ages no record. */
     private long lossStartMillis;
 
-    RemovalGuard(MembershipContext context, Prober prober) {
+    /** Since when a third of the table has been silent whenever this floodfill ran. */
+    private long blockedWallMillis = NOT_BLOCKED;
+
+    RemovalGuard(MembershipContext context, MembershipStore store, Prober prober) {
+        this.store = store;
         this.context = context;
         this.prober = prober;
         resetTimes();
+    }
+
+    void load() {
+        store.loadTimes(MembershipStore.RowKind.LOSS_START).forEach(wallMillis -> blockedWallMillis = wallMillis);
+    }
+
+    void setBlocked(boolean blocked) {
+        if (blocked && blockedWallMillis == NOT_BLOCKED) {
+            blockedWallMillis = context.getWallMillis();
+            store.putTime(MembershipStore.RowKind.LOSS_START, blockedWallMillis);
+        } else if (!blocked && blockedWallMillis != NOT_BLOCKED) {
+            blockedWallMillis = NOT_BLOCKED;
+            store.delete(MembershipStore.RowKind.LOSS_START, 0);
+        }
+    }
+
+    /** Returns whether the silent members have had no contact with this floodfill for the loss timeout. Downtime is no contact either. */
+    boolean isBlockedForLossTimeout() {
+        return isLossPermanent() || blockedWallMillis <= context.getWallMillis() - getLossTimeoutMillis();
     }
 
     void resetTimes() {

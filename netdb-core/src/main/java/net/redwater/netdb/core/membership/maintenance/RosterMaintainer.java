@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
@@ -31,6 +30,7 @@ import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -45,6 +45,9 @@ public final class RosterMaintainer {
 
     /** The time allowed for finding half of the table silent. A poll may be this old anyway, so it shortens no guarantee. */
     private static final long DETECTION_MILLIS = SlotSchedule.MAX_WRITE_LAG_MILLIS;
+
+    /** The time allowed for finding every silent member after a start. */
+    private static final long LOSS_DETECTION_MILLIS = SlotSchedule.MAX_READ_LAG_MILLIS;
 
     /** A shorter silence ends before gossip has made most floodfills probe this one. */
     private static final long MIN_INTERRUPTION_MILLIS = 5000;
@@ -64,6 +67,7 @@ public final class RosterMaintainer {
     private final DepartureTracker departures;
     private final IndirectProber indirectProber;
     private final RemovalGuard guard;
+    private final LossAgreement lossAgreement;
     private final PartitionRecovery partitionRecovery;
     private final FormerMembers formerMembers;
     private final CandidateRegistry candidates;
@@ -107,7 +111,9 @@ public final class RosterMaintainer {
         this.prober = prober;
         departures = new DepartureTracker(context, local, prober);
         indirectProber = new IndirectProber(context, local, prober, departures);
-        guard = new RemovalGuard(context, prober);
+        guard = new RemovalGuard(context, store, prober);
+        lossAgreement = new LossAgreement(
+                context, position -> isSilent(position) && !departures.isOptedOut(position), this::isLost);
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         candidates = new CandidateRegistry(context, store, prober);
@@ -118,6 +124,7 @@ public final class RosterMaintainer {
     }
 
     public void load() {
+        guard.load();
         formerMembers.load();
         candidates.load();
     }
@@ -176,6 +183,19 @@ public final class RosterMaintainer {
                 ? AdmissionVerdict.INVALID
                 : admission.handleAnnouncement(announcement, request.getSource());
         request.reply(verdict.encode(), null);
+    }
+
+    public void handleLossCheck(IncomingRequest request, ByteReader reader) {
+        lossAgreement.handleRequest(request, reader);
+    }
+
+    /** Returns whether this floodfill has removed a member, knows that it has opted out, or has had no contact with it for the loss timeout. */
+    private boolean isLost(long position) {
+        long observedMillis = tickMillis - probingSinceMillis - LOSS_DETECTION_MILLIS;
+        return local.getRoster().findMember(position) == null
+                || isOptedOut(position)
+                || (guard.isBlockedForLossTimeout()
+                        && departures.isSilentFor(position, Math.min(guard.getLossTimeoutMillis(), observedMillis)));
     }
 
     /**
@@ -241,12 +261,14 @@ public final class RosterMaintainer {
 
     /** Returns the counts for the current table, then for the common one, whose proportions no admission during a split changes. */
     private List<TableReachability> getReachabilities() {
-        return Stream.of(
-                        local.getTable(),
-                        splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : local.getTable())
+        return Stream.of(local.getTable(), getCommonTable())
                 .distinct()
                 .map(departures::getReachability)
                 .toList();
+    }
+
+    private FloodfillTable getCommonTable() {
+        return splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : local.getTable();
     }
 
     private boolean isDetectionComplete() {
@@ -263,6 +285,10 @@ public final class RosterMaintainer {
         boolean split = tables.stream().anyMatch(TableReachability::isSplit);
         if (split || isDetectionComplete()) {
             splitState.setSplit(split);
+        }
+        boolean blocked = !tables.stream().allMatch(TableReachability::allowsRemovals);
+        if (blocked || isDetectionComplete()) {
+            guard.setBlocked(blocked);
         }
         if (isDetectionComplete() && !lease.isExpired() && tables.stream().allMatch(TableReachability::reachesHalf)) {
             lease.renewLease();
@@ -373,13 +399,13 @@ public final class RosterMaintainer {
     }
 
     private List<Member> selectRemovals() {
-        if (guard.isOpen()) {
-            return retainMinimumTable(departures.getDueMembers(slotMillis, guard.getOpenSinceMillis()));
-        }
-        List<Member> lostMembers =
-                guard.isLossPermanent() ? departures.getSilentMembers(guard.getLossTimeoutMillis()) : List.of();
+        List<Member> lostMembers = retainMinimumTable(lossAgreement.takeAgreedMembers(
+                guard.isLossPermanent() ? departures.getSilentMembers(guard.getLossTimeoutMillis()) : List.of(),
+                getCommonTable()));
         partitionRecovery.addLostMembers(lostMembers);
-        return lostMembers;
+        return guard.isOpen()
+                ? retainMinimumTable(departures.getDueMembers(slotMillis, guard.getOpenSinceMillis()))
+                : lostMembers;
     }
 
     /** Any number of members may opt out. Some then stay listed, the same ones on every floodfill, so that volunteers can still join. */
@@ -390,19 +416,22 @@ public final class RosterMaintainer {
         List<Long> positions = local.getTable().getFloodfills().stream()
                 .map(Floodfill::getPosition)
                 .toList();
-        Predicate<Long> isOptedOut = position ->
-                position == context.getOwnPosition() ? enrollment.isOptedOut() : departures.isOptedOut(position);
+
         long servingCount = positions.stream()
-                .filter(position -> !isOptedOut.test(position) && !isSilent(position))
+                .filter(position -> !isOptedOut(position) && !isSilent(position))
                 .count();
         List<Long> retainedPositions = positions.stream()
-                .filter(isOptedOut)
+                .filter(this::isOptedOut)
                 .sorted()
                 .limit(Math.max(0, QuorumPolicy.MIN_REPLICA_COUNT - servingCount))
                 .toList();
         return dueMembers.stream()
                 .filter(member -> !retainedPositions.contains(member.getPosition()))
                 .toList();
+    }
+
+    private boolean isOptedOut(long position) {
+        return position == context.getOwnPosition() ? enrollment.isOptedOut() : departures.isOptedOut(position);
     }
 
     private void applyDelta(RosterDelta delta) {

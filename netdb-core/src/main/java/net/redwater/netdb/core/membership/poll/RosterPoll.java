@@ -15,12 +15,15 @@ import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.ClockComparison;
+import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,7 @@ public final class RosterPoll {
      * @param cutOffPeers the peers whose votes do not count, because they may have been removed
      * @param recordsLost whether all voters have just restarted with empty record stores
      * @param degraded whether most voters miss so many members that some keys cannot be saved
+     * @param laterMembersLeft whether most voters, and enough, are fresh founders that saw the last later member leave
      * @param stalled whether this router was itself paused or overloaded
      * @param otherSettings null unless at least half of the peers have another network file
      */
@@ -63,10 +67,11 @@ public final class RosterPoll {
             boolean overloaded,
             boolean recordsLost,
             boolean degraded,
+            boolean laterMembersLeft,
             boolean stalled,
             @Nullable SharedSettings otherSettings) {
         static final Availability NONE =
-                new Availability(List.of(), List.of(), false, false, false, false, false, false, null);
+                new Availability(List.of(), List.of(), false, false, false, false, false, false, false, null);
     }
 
     /**
@@ -238,8 +243,7 @@ public final class RosterPoll {
                 .toList();
         hotKeyVotes = votes.stream().map(received -> received.vote().hotKeys()).toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();
-        // Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted.
-        int minVoterCount = sample.peers().size() <= 5 ? 2 : 3;
+        int minVoterCount = getMinVoterCount(sample);
         // Erased voters abstain, or they would confirm the founders' roster to each other and then outvote the network.
         if (votes.stream().filter(received -> !received.isErased()).count() >= minVoterCount) {
             votes.removeIf(ReceivedVote::isErased);
@@ -309,13 +313,38 @@ public final class RosterPoll {
      * other such founders have confirmed it.
      */
     private boolean isCounted(Vote vote, Contact voter) {
+        if (vote.growthMemory() == GrowthMemory.ONLY_FOUNDERS && hasChangedRoster && mayLaterMembersServeAlone()) {
+            return false;
+        }
         boolean undoesChanges = hasChangedRoster
                 && vote.rosterDigest().equals(context.getFounders().getDigest());
         return switch (vote.freshness()) {
-            case FRESH -> !undoesChanges || !(isRestored || hasBackup.test(voter.getPosition()));
+            case FRESH ->
+                !undoesChanges || (isRestored ? reportsDeparture(vote, voter) : !hasBackup.test(voter.getPosition()));
             case STALE, ERASED -> !undoesChanges;
             case CUT_OFF -> false;
         };
+    }
+
+    private boolean reportsDeparture(Vote vote, Contact voter) {
+        return vote.freshness() == Vote.Freshness.FRESH
+                && vote.growthMemory() == GrowthMemory.LATER_MEMBERS_LEFT
+                && context.isFounder(voter.getPosition());
+    }
+
+    /** Two of up to 5 peers are more than may be hostile, and only the changes that both have are adopted. */
+    private static int getMinVoterCount(PeerSample sample) {
+        return sample.peers().size() <= 5 ? 2 : 3;
+    }
+
+    /** Returns whether the roster has so many later members that founders which never knew them may be the other side of a split. */
+    private boolean mayLaterMembersServeAlone() {
+        FloodfillTable table = context.cache()
+                .getTable(context.getCrypto(), bases.get(0), bases.get(0).getStage(context.getWallMillis()));
+        long laterCount = table.getFloodfills().stream()
+                .filter(member -> !context.isFounder(member.getPosition()))
+                .count();
+        return new TableReachability(table.size(), (int) laterCount).isSplit();
     }
 
     private Availability assessAvailability(
@@ -328,6 +357,10 @@ public final class RosterPoll {
                 + votes.stream()
                         .filter(received -> received.vote().overloaded())
                         .count();
+        long departureCount = votes.stream()
+                .filter(received ->
+                        reportsDeparture(received.vote(), received.reply().floodfill()))
+                .count();
         return new Availability(
                 silentPeers,
                 votes.stream()
@@ -343,6 +376,7 @@ public final class RosterPoll {
                                         .filter(received -> received.vote().degraded())
                                         .count()
                         > votes.size(),
+                departureCount >= getMinVoterCount(sample) && 2 * departureCount > votes.size(),
                 stalled,
                 findOtherSettings(response, votes.size() + (sample.includesSelf() ? 1 : 0)));
     }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
@@ -14,6 +15,7 @@ import net.redwater.netdb.core.membership.state.ClockComparison;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
@@ -304,19 +306,28 @@ public final class RosterRefresher {
     private void countListings(RosterPoll.Result result, boolean wide, FloodfillTable table) {
         RosterPoll probingPoll = poll;
         boolean expired = lease.isExpired();
-        new QuorumProbe(context, table, counts -> expired ? counts.reachesHalf() : !counts.isCutOff(), reached -> {
-                    if (!Objects.equals(poll, probingPoll)) {
-                        return;
-                    }
-                    if (reached && expired) {
-                        // The votes may be from before the end of a partition.
-                        lease.renewLease();
-                        failureCount = 0;
-                        startAttempt();
-                    } else {
-                        reportResult(reached ? result : result.toFailure(), wide);
-                    }
-                })
+        byte[] payload = MembershipMessage.CHECK_LISTING
+                .createWriter()
+                .writeLong(context.getOwnPosition())
+                .toByteArray();
+        new QuorumProbe(
+                        context,
+                        table,
+                        payload,
+                        counts -> expired ? counts.reachesHalf() : !counts.isCutOff(),
+                        reached -> {
+                            if (!Objects.equals(poll, probingPoll)) {
+                                return;
+                            }
+                            if (reached && expired) {
+                                // The votes may be from before the end of a partition.
+                                lease.renewLease();
+                                failureCount = 0;
+                                startAttempt();
+                            } else {
+                                reportResult(reached ? result : result.toFailure(), wide);
+                            }
+                        })
                 .sendProbes();
     }
 

@@ -1,14 +1,17 @@
 package net.redwater.netdb.core.membership.poll;
 
 import java.util.Arrays;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
+import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.RosterSketch;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
@@ -31,11 +34,17 @@ public final class RosterServer {
     private final LocalRoster local;
     private final HotKeyRegistry hotKeys;
     private final SystemClockHistory clockHistory;
+    private final Supplier<GrowthMemory> growthMemory;
     private final LeakyBucket recentPolls;
     private long recordLossReportEndMillis = Long.MIN_VALUE;
 
     public RosterServer(
-            MembershipContext context, LocalRoster local, HotKeyRegistry hotKeys, SystemClockHistory clockHistory) {
+            MembershipContext context,
+            LocalRoster local,
+            HotKeyRegistry hotKeys,
+            SystemClockHistory clockHistory,
+            Supplier<GrowthMemory> growthMemory) {
+        this.growthMemory = growthMemory;
         this.clockHistory = clockHistory;
         this.hotKeys = hotKeys;
         this.context = context;
@@ -78,7 +87,8 @@ public final class RosterServer {
                 roster.getPageCount(),
                 baseIndex,
                 hotKeys.getList(),
-                local.isDegraded());
+                local.isDegraded(),
+                growthMemory.get());
         request.reply(
                 vote.encode(), base == null ? null : encodeDelta(context.cache().getDelta(base, roster)));
     }
@@ -114,7 +124,7 @@ public final class RosterServer {
     public void handleListingCheck(IncomingRequest request, ByteReader reader) {
         boolean listed = local.getRoster().findMember(reader.readLong()) != null;
         reader.requireEnd();
-        request.reply(listed ? QuorumProbe.LISTED_REPLY : QuorumProbe.UNLISTED_REPLY, null);
+        QuorumProbe.sendReply(request, listed);
     }
 
     private Vote.Freshness getFreshness() {

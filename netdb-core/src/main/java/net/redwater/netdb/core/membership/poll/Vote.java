@@ -5,6 +5,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerTime;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordsLost whether the voter has just restarted with an empty record store
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  * @param degraded whether the voter misses so many members that some keys cannot be saved
+ *
  */
 public record Vote(
         Freshness freshness,
@@ -31,7 +33,8 @@ public record Vote(
         int pageCount,
         int baseIndex,
         HotKeyList hotKeys,
-        boolean degraded) {
+        boolean degraded,
+        GrowthMemory growthMemory) {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
         STALE,
@@ -43,9 +46,12 @@ public record Vote(
     }
 
     private static final List<Freshness> FRESHNESS_VALUES = List.of(Freshness.values());
+    private static final List<GrowthMemory> GROWTH_MEMORY_VALUES = List.of(GrowthMemory.values());
     private static final int OVERLOADED_FLAG = 1;
     private static final int RECORDS_LOST_FLAG = 2;
     private static final int DEGRADED_FLAG = 4;
+    private static final int GROWTH_MEMORY_SHIFT = 3;
+    private static final int MAX_FLAGS = (GROWTH_MEMORY_VALUES.size() << GROWTH_MEMORY_SHIFT) - 1;
 
     /** Creates the vote of a floodfill that reaches enough members. */
     public Vote(
@@ -57,13 +63,23 @@ public record Vote(
             int pageCount,
             int baseIndex,
             HotKeyList hotKeys) {
-        this(freshness, overloaded, recordsLost, time, rosterDigest, pageCount, baseIndex, hotKeys, false);
+        this(
+                freshness,
+                overloaded,
+                recordsLost,
+                time,
+                rosterDigest,
+                pageCount,
+                baseIndex,
+                hotKeys,
+                false,
+                GrowthMemory.NONE);
     }
 
     public static Vote decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Freshness freshness = FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1));
-        int flags = reader.readBoundedU8("vote flags", OVERLOADED_FLAG | RECORDS_LOST_FLAG | DEGRADED_FLAG);
+        int flags = reader.readBoundedU8("vote flags", MAX_FLAGS);
         Vote vote = new Vote(
                 freshness,
                 (flags & OVERLOADED_FLAG) != 0,
@@ -73,7 +89,8 @@ public record Vote(
                 reader.readU16(),
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
                 HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT),
-                (flags & DEGRADED_FLAG) != 0);
+                (flags & DEGRADED_FLAG) != 0,
+                GROWTH_MEMORY_VALUES.get(flags >> GROWTH_MEMORY_SHIFT));
         reader.requireEnd();
         if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
             throw new MalformedMessageException(
@@ -95,7 +112,8 @@ public record Vote(
                         .writeU8(FRESHNESS_VALUES.indexOf(freshness))
                         .writeU8((overloaded ? OVERLOADED_FLAG : 0)
                                 | (recordsLost ? RECORDS_LOST_FLAG : 0)
-                                | (degraded ? DEGRADED_FLAG : 0))))
+                                | (degraded ? DEGRADED_FLAG : 0)
+                                | (GROWTH_MEMORY_VALUES.indexOf(growthMemory) << GROWTH_MEMORY_SHIFT))))
                 .writeU16(pageCount)
                 .writeU8(baseIndex);
         return hotKeys.write(writer).toByteArray();

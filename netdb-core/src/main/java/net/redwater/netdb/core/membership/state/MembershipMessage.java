@@ -18,7 +18,8 @@ public enum MembershipMessage {
     GET_DELTA,
     HOT_KEY,
     SYNC_BACKUP,
-    CHECK_LISTING;
+    CHECK_LISTING,
+    CHECK_LOSS;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

@@ -19,6 +19,7 @@ public final class MembershipStore {
         CLOCK('t'),
         MAJORITY_CONTACT('m'),
         SPLIT_START('s'),
+        LOSS_START('l'),
         ROSTER_BACKUP('b'),
         OBSOLETE_BACKUP_TIME('w');
 

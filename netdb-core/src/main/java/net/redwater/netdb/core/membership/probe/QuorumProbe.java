@@ -1,14 +1,15 @@
-package net.redwater.netdb.core.membership.poll;
+package net.redwater.netdb.core.membership.probe;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.state.MembershipContext;
-import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.overload.Priority;
@@ -16,13 +17,12 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 
 /**
- * Asks the members of a table whether they list this floodfill, until a quorum does or cannot any more. Unlike a poll's sample, the
- * count is exact. A member that has removed this floodfill counts as silent, so a liar gains nothing by claiming that.
+ * Puts one question to the members of a table, until a quorum has agreed or cannot any more. Unlike a poll's sample, the count is
+ * exact. A member that disagrees counts as silent, so a liar gains nothing by that.
  */
-final class QuorumProbe {
-    static final byte[] LISTED_REPLY = {1};
-    static final byte[] UNLISTED_REPLY = {0};
-
+public final class QuorumProbe {
+    private static final byte[] AGREEMENT = {1};
+    private static final byte[] DISAGREEMENT = {0};
     private static final int MAX_PENDING_COUNT = 64;
 
     private final MembershipContext context;
@@ -35,25 +35,35 @@ final class QuorumProbe {
     private int pendingCount;
     private boolean finished;
 
-    /** {@code callback} runs once, with whether the members of {@code table} that list this floodfill satisfy {@code isQuorum}. */
-    QuorumProbe(
+    /** {@code callback} runs once, with whether this floodfill and the members of {@code table} that agree satisfy {@code isQuorum}. */
+    public QuorumProbe(
             MembershipContext context,
             FloodfillTable table,
+            byte[] payload,
             Predicate<TableReachability> isQuorum,
             Consumer<Boolean> callback) {
         this.context = context;
+        this.payload = payload;
         this.isQuorum = isQuorum;
         this.callback = callback;
-        payload = MembershipMessage.CHECK_LISTING
-                .createWriter()
-                .writeLong(context.getOwnPosition())
-                .toByteArray();
         memberCount = table.size();
         unprobedPeers =
                 new ArrayDeque<>(PeerSample.draw(context, table, memberCount).peers());
     }
 
-    void sendProbes() {
+    public static void sendReply(IncomingRequest request, boolean agrees) {
+        request.reply(agrees ? AGREEMENT : DISAGREEMENT, null);
+    }
+
+    /** Counts the members that {@code isSilent} accepts as failed, without waiting for their timeouts. */
+    public QuorumProbe skipMembers(LongPredicate isSilent) {
+        int peerCount = unprobedPeers.size();
+        unprobedPeers.removeIf(peer -> isSilent.test(peer.getPosition()));
+        failureCount += peerCount - unprobedPeers.size();
+        return this;
+    }
+
+    public void sendProbes() {
         boolean reached =
                 isQuorum.test(new TableReachability(memberCount, failureCount + pendingCount + unprobedPeers.size()));
         if (reached || !isQuorum.test(new TableReachability(memberCount, failureCount))) {
@@ -74,7 +84,7 @@ final class QuorumProbe {
 
     private void handleResponse(Response response) {
         pendingCount--;
-        if (response.replies().stream().noneMatch(reply -> Arrays.equals(reply.payload(), LISTED_REPLY))) {
+        if (response.replies().stream().noneMatch(reply -> Arrays.equals(reply.payload(), AGREEMENT))) {
             failureCount++;
         }
         if (!finished) {

@@ -1,0 +1,73 @@
+package net.redwater.netdb.core.membership.maintenance;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.membership.probe.QuorumProbe;
+import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.TableReachability;
+import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
+
+/**
+ * Makes the removal of a lost third depend on more than half of the table having lost the same members (R15). Reaching more than
+ * half is not enough, because a floodfill that reaches both sides of a split counts for both.
+ */
+final class LossAgreement {
+    private static final int MAX_SAMPLE_SIZE = 32;
+
+    /** Bounds the requests of one floodfill to 50 a second while the others disagree. */
+    private static final long INTERVAL_MILLIS_PER_MEMBER = 20;
+
+    private final MembershipContext context;
+    private final LongPredicate isSilent;
+    private final LongPredicate isLost;
+
+    private Set<Member> agreedMembers = Set.of();
+    private long nextCountMillis = Long.MIN_VALUE;
+
+    /** {@code isLost} tells whether this floodfill agrees to the removal of the member at a position. */
+    LossAgreement(MembershipContext context, LongPredicate isSilent, LongPredicate isLost) {
+        this.context = context;
+        this.isSilent = isSilent;
+        this.isLost = isLost;
+    }
+
+    /** Returns those of {@code lostMembers} on which {@code table} has agreed since the last call, or else asks it. Runs once per slot. */
+    List<Member> takeAgreedMembers(List<Member> lostMembers, FloodfillTable table) {
+        List<Member> members =
+                lostMembers.stream().filter(agreedMembers::contains).toList();
+        agreedMembers = Set.of();
+        if (members.isEmpty() && !lostMembers.isEmpty() && context.getMonotonicMillis() >= nextCountMillis) {
+            countAgreements(lostMembers, table);
+        }
+        return members;
+    }
+
+    void handleRequest(IncomingRequest request, ByteReader reader) {
+        boolean agrees = true;
+        for (int count = reader.readBoundedU8("member count", MAX_SAMPLE_SIZE); count > 0; count--) {
+            agrees &= isLost.test(reader.readLong());
+        }
+        reader.requireEnd();
+        QuorumProbe.sendReply(request, agrees);
+    }
+
+    /** The few members that a sample can miss are too few to serve reads by themselves. */
+    private void countAgreements(List<Member> lostMembers, FloodfillTable table) {
+        List<Member> sample = context.drawSample(lostMembers, MAX_SAMPLE_SIZE);
+        ByteWriter payload = MembershipMessage.CHECK_LOSS.createWriter().writeU8(sample.size());
+        sample.forEach(member -> payload.writeLong(member.getPosition()));
+        nextCountMillis = Long.MAX_VALUE;
+        new QuorumProbe(context, table, payload.toByteArray(), TableReachability::reachesMajority, agreed -> {
+                    agreedMembers = agreed ? Set.copyOf(lostMembers) : Set.of();
+                    nextCountMillis = context.getMonotonicMillis() + INTERVAL_MILLIS_PER_MEMBER * table.size();
+                })
+                .skipMembers(isSilent)
+                .sendProbes();
+    }
+}
