@@ -106,6 +106,8 @@ public final class Router implements AutoCloseable {
         options = new RouterOptions(dispatcher, environment, resources.getOptionsMirror(), node::setOptions);
         samples = new SampleDispatcher(dispatcher, node);
         socket.setReceiver(node::handleDatagram);
+        // The advertised address may be assigned to this host, or removed, at any time.
+        socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
         node.start(resources.isFirstStart());
         services.start();
         sampler.start();

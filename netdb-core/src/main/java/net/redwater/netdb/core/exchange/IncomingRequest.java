@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.exchange;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -10,8 +11,13 @@ public interface IncomingRequest {
     /** Returns the datagram's source, which proves no role: it may be a last relay's, or spoofed unless an upload has arrived. */
     Endpoint getSource();
 
-    /** Returns whether {@code floodfill} has encrypted this query with its own key, and sent it from its own endpoint. */
-    boolean isSentBy(Contact floodfill);
+    /** Returns the public key whose holder has encrypted this query. */
+    byte[] getSessionKey();
+
+    /** Returns whether {@code floodfill} has encrypted this query with its own key. The source shows nothing: a NAT may rewrite it. */
+    default boolean isSentBy(Contact floodfill) {
+        return Arrays.equals(floodfill.encryptionKey(), getSessionKey());
+    }
 
     /** Returns the plaintext, starting with its request type byte. */
     byte[] getPayload();

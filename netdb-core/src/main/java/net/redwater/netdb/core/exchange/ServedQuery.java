@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.exchange;
 
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -8,7 +7,6 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.Priority;
-import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -93,8 +91,8 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
-    public boolean isSentBy(Contact floodfill) {
-        return floodfill.endpoint().equals(source) && Arrays.equals(floodfill.encryptionKey(), query.ephemeralKey());
+    public byte[] getSessionKey() {
+        return query.ephemeralKey();
     }
 
     @Override

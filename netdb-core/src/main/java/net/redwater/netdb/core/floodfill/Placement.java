@@ -194,8 +194,6 @@ final class Placement {
     }
 
     boolean isSentByFloodfill(IncomingRequest request) {
-        return membership.getWriteTables().stream()
-                .flatMap(table -> table.findContacts(request.getSource()).stream())
-                .anyMatch(request::isSentBy);
+        return membership.getWriteTables().stream().anyMatch(table -> table.hasEncryptionKey(request.getSessionKey()));
     }
 }

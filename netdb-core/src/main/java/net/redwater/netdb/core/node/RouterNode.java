@@ -76,7 +76,10 @@ public final class RouterNode {
         Environment hostEnvironment = systemEnvironment.withClock(clock);
         NetworkParameters parameters = network.parameters();
         Environment metered = WorkMetrics.meterEnvironment(hostEnvironment);
-        RecentDestinations destinations = new RecentDestinations(metered, parameters, options.reachability());
+        RecentDestinations destinations = new RecentDestinations(
+                metered.withTransport(new LocalDelivery(metered, this::isOwnEndpoint, this::handleDatagram)),
+                parameters,
+                options.reachability());
         LoadControl loadControl = new LoadControl(
                 metered.withTransport(destinations),
                 parameters,
@@ -114,6 +117,7 @@ public final class RouterNode {
                 identity,
                 new PresenceSettings(
                         options.endpoint(),
+                        options.endpointFixed(),
                         options.reachability(),
                         options.floodfillMode(),
                         options.bandwidthBytesPerSecond()),
@@ -121,7 +125,8 @@ public final class RouterNode {
                 directChannel,
                 loadControl,
                 destinations,
-                clientFactory.createDirectPublisher(directChannel, interceptors::interceptOwnPublish));
+                clientFactory.createDirectPublisher(directChannel, interceptors::interceptOwnPublish),
+                () -> computeRoutingKey(routerKey));
         tunnelManager = new TunnelManager(environment, parameters, identity, presence, exchange, membership);
         malformedDatagramCounter = environment
                 .metrics()
@@ -134,8 +139,7 @@ public final class RouterNode {
 
         registerHandler(RequestType.MEMBERSHIP, membership);
         FloodfillServer.REQUEST_TYPES.forEach(type -> registerHandler(type, floodfillServer));
-        presence.registerHandlers(
-                this::registerHandler, () -> getStoredRecords().values());
+        presence.registerHandlers(this::registerHandler, this::getStoredRecords);
     }
 
     /**
@@ -213,10 +217,7 @@ public final class RouterNode {
 
     /** Returns the current replicas of {@code key} in the local table. Sends nothing. */
     public ReplicaGroups getReplicas(RecordKey key) {
-        return membership
-                .getTable()
-                .getReplicas(network.getRoutingKeyAt(
-                        environment.crypto(), key, environment.clock().getWallTimeMillis()));
+        return membership.getTable().getReplicas(computeRoutingKey(key));
     }
 
     /** Returns the clock by which this router judges expiry: the host's, unless the floodfills have shown it to be wrong. */
@@ -288,6 +289,11 @@ public final class RouterNode {
                             ? "Check udp_advertise and the firewall."
                             : "The likely cause is that " + latency + "."));
         }
+        Endpoint unreachableRelay = presence.findUnreachableEndpoint();
+        if (unreachableRelay != null && unreachable == null && latency == null) {
+            problems.add("Floodfills get no answer from " + unreachableRelay
+                    + ", which this router's record advertises. Check udp_advertise and the firewall.");
+        }
         if (clientFactory.isVersionMemoryFull()) {
             problems.add(
                     "Lookups of further keys are BUSY until older ones expire, because a client identity has filled its share of the memory of versions. Reuse identities, or divide the lookups among more routers.");
@@ -306,6 +312,15 @@ public final class RouterNode {
                     + (clockOffsetMillis > 0 ? "ahead of" : "behind") + " the network's; correct the system time.");
         }
         return problems;
+    }
+
+    private boolean isOwnEndpoint(Endpoint endpoint) {
+        return presence.isOwnEndpoint(endpoint);
+    }
+
+    private RoutingKey computeRoutingKey(RecordKey key) {
+        return network.getRoutingKeyAt(
+                environment.crypto(), key, environment.clock().getWallTimeMillis());
     }
 
     private void registerHandler(RequestType type, RequestHandler handler) {

@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.presence;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -22,6 +21,7 @@ import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.RelaySource;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -39,9 +39,11 @@ public final class Presence implements RelaySource {
     private final FloodfillPolicy policy;
     private final RelaySampler sampler;
     private final ReachabilityMonitor monitor;
+    private final EndpointMonitor endpointMonitor;
     private final long createdAtMillis;
 
     private boolean joined;
+    private @Nullable Endpoint ownEndpoint;
     private @Nullable Endpoint optedInEndpoint;
     private @Nullable Advertisement advertisement;
     private Map<String, String> options = Map.of();
@@ -50,7 +52,7 @@ public final class Presence implements RelaySource {
     /** The fields of the router's record that can change. */
     private record Advertisement(@Nullable Endpoint endpoint, boolean floodfill) {}
 
-    /** {@code recentDestinations} must see every datagram that the router sends. */
+    /** {@code recentDestinations} must see every datagram that the router sends. {@code routingKeySupplier} returns that of its record. */
     public Presence(
             Environment environment,
             NetworkParameters parameters,
@@ -60,7 +62,8 @@ public final class Presence implements RelaySource {
             Channel directChannel,
             LoadControl loadControl,
             RecentDestinations recentDestinations,
-            Publisher publisher) {
+            Publisher publisher,
+            Supplier<RoutingKey> routingKeySupplier) {
         this.settings = settings;
         this.membership = membership;
         this.publisher = publisher;
@@ -75,16 +78,21 @@ public final class Presence implements RelaySource {
         policy = new FloodfillPolicy(
                 settings.floodfillMode(), settings.bandwidthBytesPerSecond(), parameters.maxClockSkewMillis());
         sampler = new RelaySampler(context);
-        monitor = new ReachabilityMonitor(context, recentDestinations, this::isDialBackNeeded, this::updateRole);
+        monitor = new ReachabilityMonitor(context, recentDestinations, this::isDialBackUseful, this::updateRole);
+        endpointMonitor = new EndpointMonitor(context, routingKeySupplier, this::findUnlistedEndpoint);
         createdAtMillis = environment.clock().getMonotonicMillis();
     }
 
     /** Registers the handlers that every router needs; {@code storedRecords} is empty unless it is a floodfill. */
     public void registerHandlers(
-            BiConsumer<RequestType, RequestHandler> registry, Supplier<Collection<SignedRecord>> storedRecords) {
-        RelaySampleServer sampleServer = new RelaySampleServer(context, storedRecords);
+            BiConsumer<RequestType, RequestHandler> registry, Supplier<Map<RoutingKey, SignedRecord>> storedRecords) {
+        RelaySampleServer sampleServer =
+                new RelaySampleServer(context, () -> storedRecords.get().values());
         sampleServer.registerHandlers(registry);
-        new ReachabilityServer(context, sampleServer::getRelays).registerHandlers(registry);
+        ReachabilityServer server = new ReachabilityServer(context, sampleServer::getRelays);
+        server.registerHandlers(registry);
+        registry.accept(
+                RequestType.ENDPOINT_CHECK, request -> server.handleEndpointCheck(request, storedRecords.get()::get));
         registry.accept(RequestType.DIAL_BACK, monitor::handleDialBack);
     }
 
@@ -120,12 +128,31 @@ public final class Presence implements RelaySource {
                 makeDecision().reason());
     }
 
+    /** Returns whether {@code endpoint} is the one at which this router asks others to reach it. */
+    public boolean isOwnEndpoint(Endpoint endpoint) {
+        return endpoint.equals(ownEndpoint);
+    }
+
+    /** Returns the endpoint in this router's record, if it keeps failing its tests. */
+    public @Nullable Endpoint findUnreachableEndpoint() {
+        Endpoint endpoint = findUnlistedEndpoint();
+        boolean filtered =
+                endpoint != null && endpoint.equals(monitor.getExternalEndpoint()) && monitor.isFailingRepeatedly();
+        return filtered || endpointMonitor.isUnreachable() ? endpoint : null;
+    }
+
+    /** Returns the published endpoint, unless the floodfills probe it as that of a member. */
+    private @Nullable Endpoint findUnlistedEndpoint() {
+        return advertisement == null || findListedEndpoint() != null ? null : advertisement.endpoint();
+    }
+
     private void handleMembershipChange() {
         if (!joined && membership.isReady()) {
             joined = true;
             sampler.start();
-            if (settings.requiresAddressDiscovery()) {
+            if (settings.reachability() != Reachability.FIREWALLED) {
                 monitor.start();
+                endpointMonitor.scheduleRound();
             }
         }
         updateRole();
@@ -143,6 +170,7 @@ public final class Presence implements RelaySource {
     private void updateRole() {
         boolean volunteer = makeDecision().volunteer();
         Endpoint endpoint = volunteer || getReachability() == Reachability.PUBLIC ? findEndpoint() : null;
+        ownEndpoint = endpoint;
         if (volunteer && endpoint != null && !endpoint.equals(optedInEndpoint)) {
             optedInEndpoint = endpoint;
             membership.optIn(endpoint);
@@ -201,9 +229,20 @@ public final class Presence implements RelaySource {
         return membership.getState() != FloodfillState.NONE;
     }
 
-    /** A listed floodfill needs no test: the others probe it, and remove it if it is unreachable. */
+    /**
+     * A listed floodfill needs no test: the others probe it, and remove it if it is unreachable. A dial-back also says nothing about a
+     * forwarded endpoint, because it tests the one from which the router sends.
+     */
     private boolean isDialBackNeeded() {
-        return settings.reachability() == Reachability.UNKNOWN && findListedEndpoint() == null;
+        boolean forwarded = settings.endpointFixed()
+                && monitor.isTested()
+                && !settings.endpoint().equals(monitor.getExternalEndpoint());
+        return settings.reachability() == Reachability.UNKNOWN && findListedEndpoint() == null && !forwarded;
+    }
+
+    /** A router that is configured as public tests only for its health, which must not delay its first record. */
+    private boolean isDialBackUseful() {
+        return findListedEndpoint() == null && (settings.reachability() == Reachability.UNKNOWN || monitor.isTested());
     }
 
     private Reachability getReachability() {
@@ -214,7 +253,7 @@ public final class Presence implements RelaySource {
     }
 
     private @Nullable Endpoint findEndpoint() {
-        if (!settings.requiresAddressDiscovery()) {
+        if (settings.endpointFixed() || !settings.requiresAddressDiscovery()) {
             return settings.endpoint();
         }
         Endpoint observed = monitor.getExternalEndpoint();

@@ -6,9 +6,14 @@ import net.redwater.netdb.core.wire.Endpoint;
  * The operator's choices that presence acts on.
  *
  * @param endpoint advertised as it is if {@code reachability} is public and the address is no wildcard
+ * @param endpointFixed whether the operator has stated {@code endpoint}, which is then the only one that is advertised
  */
 public record PresenceSettings(
-        Endpoint endpoint, Reachability reachability, FloodfillMode floodfillMode, long bandwidthBytesPerSecond) {
+        Endpoint endpoint,
+        boolean endpointFixed,
+        Reachability reachability,
+        FloodfillMode floodfillMode,
+        long bandwidthBytesPerSecond) {
     /** Returns whether the external address must be learned from floodfills. */
     boolean requiresAddressDiscovery() {
         return reachability == Reachability.UNKNOWN || (reachability == Reachability.PUBLIC && endpoint.isWildcard());

@@ -48,6 +48,7 @@ final class ReachabilityMonitor {
     private long dialBackAtMillis = Long.MIN_VALUE;
     private int failureCount;
     private boolean tested;
+    private boolean failingRepeatedly;
 
     /** {@code listener} runs after each round in which most observers answered. */
     ReachabilityMonitor(
@@ -92,6 +93,11 @@ final class ReachabilityMonitor {
     /** Returns whether a round has finished, possibly without a conclusion. */
     boolean isTested() {
         return tested;
+    }
+
+    /** Returns whether the external endpoint has failed several tests in a row, and passed none since. */
+    boolean isFailingRepeatedly() {
+        return failingRepeatedly;
     }
 
     void handleDialBack(IncomingRequest request) {
@@ -192,6 +198,8 @@ final class ReachabilityMonitor {
                 Objects.equals(endpoint, known.endpoint()) ? known.reachability() : Reachability.UNKNOWN;
         };
         result = new ReachabilityResult(reachability, endpoint);
+        failingRepeatedly = reachability == Reachability.FIREWALLED
+                && (failingRepeatedly || failureCount >= DEMOTION_FAILURE_COUNT);
         if (!result.equals(known)) {
             result.save(context.environment().storage());
         }

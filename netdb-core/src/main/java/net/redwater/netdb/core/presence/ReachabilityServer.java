@@ -2,16 +2,21 @@ package net.redwater.netdb.core.presence;
 
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A router's part in other routers' reachability tests. It forwards an order only for the proven address of its
  * sender, and dials only on the order of a floodfill whose address is proven, so a test cannot be aimed at a third
- * party (R13).
+ * party (R13). It pings only the endpoint in a stored record, as its {@link RelayPool} does.
  */
 final class ReachabilityServer {
     private static final int MAX_PENDING_REQUESTS = 16;
@@ -40,6 +45,34 @@ final class ReachabilityServer {
         registry.accept(RequestType.ADDRESS_QUERY, ReachabilityServer::handleAddressQuery);
         registry.accept(RequestType.DIAL_BACK_REQUEST, this::handleDialBackRequest);
         registry.accept(RequestType.DIAL_BACK_FORWARD, this::handleDialBackForward);
+    }
+
+    /** Answers the {@link EndpointMonitor} of routers whose records {@code recordFinder} has. */
+    void handleEndpointCheck(IncomingRequest request, Function<RoutingKey, @Nullable SignedRecord> recordFinder) {
+        request.requestUpload(upload -> {
+            SignedRecord record = recordFinder.apply(RoutingKey.read(new ByteReader(upload)));
+            RelayRecord relay = record == null
+                    ? null
+                    : RelayRecord.parse(record, context.environment().transport());
+            if (relay == null) {
+                request.refuse(new byte[0]);
+                return;
+            }
+            sendOnBehalf(
+                    request,
+                    createPing(
+                            relay.contact(),
+                            RequestType.RELAY_PING.createWriter().toByteArray()),
+                    response -> request.reply(
+                            EndpointMonitor.encodeReply(!response.replies().isEmpty()
+                                    || !response.refusals().isEmpty()),
+                            null));
+        });
+    }
+
+    private static Request createPing(Contact contact, byte[] payload) {
+        return Request.createSingle(contact, payload, PresenceContext.ROUND_TRIP_TIMEOUT_MILLIS)
+                .withPriority(Priority.FIRST_ATTEMPT);
     }
 
     private static void handleAddressQuery(IncomingRequest request) {
@@ -66,7 +99,7 @@ final class ReachabilityServer {
             sendOnBehalf(
                     request,
                     forwardedOrder.createRequest(RequestType.DIAL_BACK_FORWARD, dialer),
-                    DialBackOrder::isAccepted);
+                    response -> answerOrder(request, DialBackOrder.isAccepted(response)));
         });
     }
 
@@ -97,15 +130,13 @@ final class ReachabilityServer {
                     .toByteArray();
             sendOnBehalf(
                     request,
-                    Request.createSingle(createContact(order), payload, PresenceContext.ROUND_TRIP_TIMEOUT_MILLIS)
-                            .withPriority(Priority.FIRST_ATTEMPT),
+                    createPing(createContact(order), payload),
                     // A router that is too busy to read the nonce must not conclude that it is firewalled (O4).
-                    response -> response.refusals().isEmpty());
+                    response -> answerOrder(request, response.refusals().isEmpty()));
         });
     }
 
-    private void sendOnBehalf(
-            IncomingRequest incomingRequest, Request outgoingRequest, Predicate<Response> isAccepted) {
+    private void sendOnBehalf(IncomingRequest incomingRequest, Request outgoingRequest, Consumer<Response> callback) {
         if (pendingRequestCount == MAX_PENDING_REQUESTS) {
             incomingRequest.refuse(new byte[0]);
             return;
@@ -113,11 +144,15 @@ final class ReachabilityServer {
         pendingRequestCount++;
         context.channel().send(outgoingRequest, response -> {
             pendingRequestCount--;
-            if (isAccepted.test(response)) {
-                incomingRequest.reply(DialBackOrder.encodeAcceptance(), null);
-            } else {
-                incomingRequest.refuse(new byte[0]);
-            }
+            callback.accept(response);
         });
+    }
+
+    private static void answerOrder(IncomingRequest request, boolean accepted) {
+        if (accepted) {
+            request.reply(DialBackOrder.encodeAcceptance(), null);
+        } else {
+            request.refuse(new byte[0]);
+        }
     }
 }

@@ -29,11 +29,11 @@ public final class RecentDestinations implements Transport {
     private BitSet previousGeneration = new BitSet(0);
     private long rotateAtMillis = Long.MIN_VALUE;
 
-    /** Decorates the transport of {@code environment}. Records nothing unless {@code setting} asks for a test. */
+    /** Decorates the transport of {@code environment}. Records nothing if {@code setting} rules a test out. */
     public RecentDestinations(Environment environment, NetworkParameters parameters, Reachability setting) {
         transport = environment.transport();
         clock = environment.clock();
-        enabled = setting == Reachability.UNKNOWN;
+        enabled = setting != Reachability.FIREWALLED;
         // Some NATs filter by address alone. In a network without prefix rules all routers may share one address.
         portsIgnored = parameters.addressPrefixRules();
     }

@@ -1,11 +1,12 @@
 package net.redwater.netdb.core.routing;
 
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -23,8 +24,10 @@ public final class FloodfillTable {
     private final PositionIndex memberIndex;
     private final PositionIndex seniorIndex;
 
-    /** Built on first use, because only floodfills need it. Threads that race build equal maps. */
-    private volatile @Nullable Map<Endpoint, List<Contact>> contactsByEndpoint;
+    /** Built on first use, because only floodfills need them. Threads that race build equal sets. */
+    private volatile @Nullable Set<Endpoint> endpoints;
+
+    private volatile @Nullable Set<ByteBuffer> encryptionKeys;
 
     private FloodfillTable(List<Floodfill> floodfills, List<Floodfill> seniors) {
         this.floodfills = floodfills;
@@ -72,19 +75,25 @@ public final class FloodfillTable {
     }
 
     public boolean hasEndpoint(Endpoint endpoint) {
-        return !findContacts(endpoint).isEmpty();
+        Set<Endpoint> index = endpoints;
+        if (index == null) {
+            index = collectContacts(Contact::endpoint);
+            endpoints = index;
+        }
+        return index.contains(endpoint);
     }
 
-    /** Returns the members at {@code endpoint}. There are two while a new identity has taken over the address of an old one. */
-    public List<Contact> findContacts(Endpoint endpoint) {
-        Map<Endpoint, List<Contact>> index = contactsByEndpoint;
+    public boolean hasEncryptionKey(byte[] encryptionKey) {
+        Set<ByteBuffer> index = encryptionKeys;
         if (index == null) {
-            index = floodfills.stream()
-                    .map(Floodfill::contact)
-                    .collect(Collectors.groupingBy(Contact::endpoint, Collectors.toUnmodifiableList()));
-            contactsByEndpoint = index;
+            index = collectContacts(contact -> ByteBuffer.wrap(contact.encryptionKey()));
+            encryptionKeys = index;
         }
-        return index.getOrDefault(endpoint, List.of());
+        return index.contains(ByteBuffer.wrap(encryptionKey));
+    }
+
+    private <T> Set<T> collectContacts(Function<Contact, T> mapper) {
+        return floodfills.stream().map(Floodfill::contact).map(mapper).collect(Collectors.toSet());
     }
 
     /** Returns whether the member at {@code position} is in the oldest third, or among the 8 oldest. */

@@ -23,7 +23,8 @@ public enum RequestType {
     ADDRESS_QUERY(34),
     DIAL_BACK_REQUEST(35),
     DIAL_BACK_FORWARD(36),
-    DIAL_BACK(37);
+    DIAL_BACK(37),
+    ENDPOINT_CHECK(38);
 
     private static final List<RequestType> VALUES = List.of(values());
 

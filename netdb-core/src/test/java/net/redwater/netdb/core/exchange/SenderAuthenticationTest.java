@@ -11,7 +11,6 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +64,6 @@ class SenderAuthenticationTest {
     }
 
     @Test
-    @KnownIssue(bug = "26", failure = "sender behind a forwarded port")
     void directRequestAuthenticatesAFloodfillThatIsListedWithAnotherPort() {
         Contact contact = peer.getContact();
         Endpoint source = contact.endpoint();

@@ -68,7 +68,7 @@ final class NatNetwork {
                     environment,
                     definition,
                     identity,
-                    new NodeOptions(advertised, reachability, mode, 256_000, 1000, cache),
+                    new NodeOptions(advertised, !advertised.isWildcard(), reachability, mode, 256_000, 1000, cache),
                     observer);
             attachGateway(host);
             node.start(true);

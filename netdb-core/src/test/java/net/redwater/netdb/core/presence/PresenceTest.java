@@ -8,7 +8,6 @@ import net.redwater.netdb.core.presence.NatNetwork.NatRouter;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.testing.TestHost;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,7 +139,6 @@ class PresenceTest {
     }
 
     @Test
-    @KnownIssue(bug = "63", failure = "published endpoint")
     void observedEndpointDoesNotReplaceTheAdvertisedOne() {
         NatNetwork network = new NatNetwork(LARGE_FOUNDER_COUNT);
         NatRouter router = network.new NatRouter();
@@ -150,6 +148,22 @@ class PresenceTest {
 
         network.scheduler.advanceTime(15_000);
 
-        assertThat(router.publishedRecord.endpoint()).as("published endpoint").isIn(gateway.getEndpoint(), null);
+        assertThat(router.publishedRecord.endpoint()).as("published endpoint").isEqualTo(gateway.getEndpoint());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void routerThatIsConfiguredAsPublicReportsAFilteringGateway(boolean filtering) {
+        NatNetwork network = new NatNetwork(LARGE_FOUNDER_COUNT);
+        NatRouter router = network.new NatRouter();
+        router.filtering = filtering;
+        router.startNode(Reachability.PUBLIC, FloodfillMode.OFF, router.externalEndpoint);
+
+        network.scheduler.advanceTime(240_000);
+
+        assertThat(router.node.getStatus().problems())
+                .hasSize(filtering ? 1 : 0)
+                .allMatch(problem -> problem.contains("no answer"));
+        assertThat(router.publishedRecord.endpoint()).isEqualTo(router.externalEndpoint);
     }
 }

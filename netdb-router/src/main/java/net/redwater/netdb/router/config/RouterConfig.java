@@ -97,6 +97,7 @@ public record RouterConfig(
     public NodeOptions createNodeOptions(Endpoint localEndpoint, MembershipCache membershipCache) {
         return new NodeOptions(
                 udpAdvertise.orElse(localEndpoint),
+                udpAdvertise.isPresent(),
                 reachability,
                 floodfill,
                 bandwidthKbytesPerSecond * BYTES_PER_KBYTE,

@@ -54,18 +54,15 @@ final class DatagramChannels {
     }
 
     /**
-     * Binds a second channel to the address of {@code oldChannel}, so that the port is never free. SO_REUSEPORT is set
+     * Binds a second channel to {@code endpoint}, on the port of {@code oldChannel}, so that the port is never free. SO_REUSEPORT is set
      * only during this call: while it is set, another process of the same user could bind the port too.
      */
-    static DatagramChannel bindReplacement(DatagramChannel oldChannel) throws IOException {
+    static DatagramChannel bindReplacement(DatagramChannel oldChannel, Endpoint endpoint) throws IOException {
         try {
             setReusePort(oldChannel, true);
             try {
-                DatagramChannel channel = bind(
-                        oldChannel.eventLoop(),
-                        oldChannel instanceof EpollDatagramChannel,
-                        Endpoint.of(oldChannel.localAddress()),
-                        true);
+                DatagramChannel channel =
+                        bind(oldChannel.eventLoop(), oldChannel instanceof EpollDatagramChannel, endpoint, true);
                 setReusePort(channel, false);
                 return channel;
             } finally {

@@ -94,21 +94,21 @@ final class DatagramSender {
     private void checkStall(PendingWrite blockedWrite) {
         stallCheckScheduled = false;
         if (!blockedWrite.future().isDone()) {
-            replaceChannel();
+            replaceChannel(Endpoint.of(channel.localAddress()));
         }
         flushDatagrams();
     }
 
+    /** If {@code endpoint} cannot be bound, the old channel stays in use. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private synchronized void replaceChannel() {
+    synchronized void replaceChannel(Endpoint endpoint) {
         if (closed) {
             return;
         }
         DatagramChannel oldChannel = channel;
         try {
-            channel = DatagramChannels.bindReplacement(oldChannel);
+            channel = DatagramChannels.bindReplacement(oldChannel, endpoint);
         } catch (IOException exception) {
-            // The old channel stays in use, and the next stall check tries again.
             errorCount++;
             return;
         }

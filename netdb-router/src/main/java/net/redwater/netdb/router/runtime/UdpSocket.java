@@ -10,7 +10,9 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.runtime.LookupFilter;
+import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UdpSocket implements Transport, AutoCloseable {
     private static final int MAX_SEND_BATCH_SIZE = 64;
+    private static final long ADDRESS_CHECK_INTERVAL_MILLIS = 2000;
 
     private final DatagramSender sender;
-    private final Endpoint localEndpoint;
+    private volatile Endpoint localEndpoint;
     private final Consumer<Throwable> errorHandler;
     private final Runnable flushTask = this::flushDatagrams;
     private volatile BiConsumer<Endpoint, byte[]> receiver = (source, datagram) -> {};
@@ -37,13 +40,22 @@ public final class UdpSocket implements Transport, AutoCloseable {
 
     UdpSocket(DatagramChannel channel, Consumer<Throwable> errorHandler) {
         this.sender = new DatagramSender(channel, this::initializeChannel);
-        this.localEndpoint = Endpoint.of(channel.localAddress());
         this.errorHandler = errorHandler;
         initializeChannel(channel);
     }
 
     public Endpoint getLocalEndpoint() {
         return localEndpoint;
+    }
+
+    /** Moves the socket to the address that {@code addressSupplier} returns, now and whenever that changes. Must be called on the loop. */
+    public void followAddress(Scheduler scheduler, Supplier<Endpoint> addressSupplier) {
+        scheduler.schedule(ADDRESS_CHECK_INTERVAL_MILLIS, () -> followAddress(scheduler, addressSupplier));
+        Endpoint endpoint = addressSupplier.get().withPort(localEndpoint.port());
+        if (!endpoint.equals(localEndpoint)) {
+            sender.replaceChannel(endpoint);
+            sender.flushDatagrams();
+        }
     }
 
     /** Sets what is called on the loop for each datagram. Until then datagrams are discarded. */
@@ -100,6 +112,7 @@ public final class UdpSocket implements Transport, AutoCloseable {
     }
 
     private void initializeChannel(DatagramChannel channel) {
+        localEndpoint = Endpoint.of(channel.localAddress());
         channel.pipeline().addLast(new InboundHandler());
         if (lookupFilter != null) {
             setLookupFilter(lookupFilter);

@@ -10,9 +10,13 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.EndpointText;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -52,23 +56,32 @@ class HostConditionsTest {
         }
     }
 
-    /** The socket stays on the wildcard address if the advertised one is assigned after the start. */
+    /** The advertised address is assigned after the start. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    @KnownIssue(bug = "65", failure = "source of the reply")
-    void wildcardSocketRepliesFromTheQueriedAddress() throws IOException {
+    void socketRepliesFromAnAddressThatIsAssignedLater() throws IOException {
         try (EventLoops loops = new EventLoops(1);
                 DatagramSocket client =
                         new DatagramSocket(EndpointText.parse("127.0.0.1:0").toSocketAddress())) {
             UdpSocket server = loops.getLoop(0).bind(EndpointText.parse("0.0.0.0:0"));
-            // The loop installs the socket's handler in an earlier task, and drops what arrives before that.
-            CompletableFuture.runAsync(
-                            () -> server.setReceiver(server::send),
-                            loops.getLoop(0).createScheduler())
-                    .join();
             InetSocketAddress advertised = EndpointText.parse(
                             "127.0.0.2:" + server.getLocalEndpoint().port())
                     .toSocketAddress();
+            Queue<Endpoint> addresses = new ArrayDeque<>(List.of(server.getLocalEndpoint(), Endpoint.of(advertised)));
+            Queue<Runnable> timers = new ArrayDeque<>();
+            CompletableFuture.runAsync(
+                            () -> {
+                                server.setReceiver(server::send);
+                                server.followAddress(
+                                        (delayMillis, task) -> {
+                                            timers.add(task);
+                                            return Cancellable.NONE;
+                                        },
+                                        addresses::remove);
+                                timers.remove().run();
+                            },
+                            loops.getLoop(0).createScheduler())
+                    .join();
             DatagramPacket reply = new DatagramPacket(new byte[1], 1);
             client.setSoTimeout(30_000);
 

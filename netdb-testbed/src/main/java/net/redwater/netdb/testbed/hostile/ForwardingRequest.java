@@ -2,7 +2,6 @@ package net.redwater.netdb.testbed.hostile;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.IncomingRequest;
-import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +19,8 @@ public abstract class ForwardingRequest implements IncomingRequest {
     }
 
     @Override
-    public boolean isSentBy(Contact floodfill) {
-        return delegate.isSentBy(floodfill);
+    public byte[] getSessionKey() {
+        return delegate.getSessionKey();
     }
 
     @Override

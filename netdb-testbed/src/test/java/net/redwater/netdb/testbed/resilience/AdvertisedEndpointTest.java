@@ -14,13 +14,11 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Routers whose advertised endpoint is not reachable from everywhere. */
 class AdvertisedEndpointTest {
     @Test
-    @KnownIssue(bug = "54", failure = "problems of the unreachable relay")
     void relayWithAnUnreachableEndpointIsUnhealthy() {
         SimulatedNetwork network = SimulatedNetwork.builder().start();
         SimulatedRouter relay = network.addRouter(Reachability.PUBLIC, FloodfillMode.OFF);
@@ -40,7 +38,6 @@ class AdvertisedEndpointTest {
     }
 
     @Test
-    @KnownIssue(bug = "64", failure = "publish of the founder's own record")
     void founderThatCannotReachItselfPublishes() {
         Set<Endpoint> unreachableEndpoints = new HashSet<>();
         SimulatedNetwork network = SimulatedNetwork.builder()
