@@ -15,7 +15,10 @@ only lowered the publishes of `DelegationExpiryTest` from 11 to 8.
 **Refused stores.** A restarted floodfill was healthy once it had caught up, but refused stores until its poll 4.5 s after the first. Health and
 `StoreHandler` now share one condition, so a listed floodfill is unhealthy whenever it refuses stores for want of a poll.
 
-**Tests.** `ServiceRegistryTest.registrationThatCannotBePublishedIsAProblemUntilItIsRemoved`, `SqliteDatabaseTest.reportsStalledCommit`,
+**Failing calls.** Health and the console stayed green while a fifth of the lookups ended `BUSY`. `CallFailureMonitor` now reports lookups or
+publishes of which a tenth fail in 3 windows of 10 s in a row.
+
+**Tests.** `CallFailureMonitorTest`, `ServiceRegistryTest.registrationThatCannotBePublishedIsAProblemUntilItIsRemoved`, `SqliteDatabaseTest.reportsStalledCommit`,
 `DelegationExpiryTest` and `RestartHealthTest`.
 
 **Cost.** One dead registration makes the whole router unhealthy until it is renewed or unregistered. A restarted floodfill is healthy

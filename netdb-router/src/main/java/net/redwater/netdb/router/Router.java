@@ -318,6 +318,7 @@ public final class Router implements AutoCloseable {
                 .withProblems(resources.findProblems())
                 .withProblems(publishers.findProblem().stream().toList())
                 .withProblems(services.findProblem().stream().toList())
+                .withProblems(operationMetrics.findProblems())
                 .withProblems(duplicateDetector.findProblem().stream().toList());
     }
 

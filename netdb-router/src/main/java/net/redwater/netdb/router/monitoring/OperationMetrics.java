@@ -1,5 +1,7 @@
 package net.redwater.netdb.router.monitoring;
 
+import java.util.stream.Stream;
+import net.redwater.netdb.router.runtime.SystemClock;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -29,6 +31,8 @@ public final class OperationMetrics {
                     0.001, 0.002, 0.004, 0.008, 0.015, 0.03, 0.06, 0.125, 0.25, 0.375, 0.5, 0.75, 1, 1.5, 2.5, 5, 10)
             .withoutExemplars()
             .build();
+    private final CallFailureMonitor lookupFailures = new CallFailureMonitor("lookups");
+    private final CallFailureMonitor publishFailures = new CallFailureMonitor("publishes");
 
     public OperationMetrics() {
         // A series that appears only with its first failure would hide that failure from rate().
@@ -54,7 +58,20 @@ public final class OperationMetrics {
         };
     }
 
+    /** Counts {@code result} toward the router's health. A lookup that its caller's own timeout has ended is left out. */
+    public void recordLookupHealth(OperationResult result) {
+        lookupFailures.recordResult(result, SystemClock.INSTANCE.getMonotonicMillis());
+    }
+
+    /** Describes the kinds of call that keep failing. */
+    public List<String> findProblems() {
+        return Stream.of(lookupFailures, publishFailures)
+                .flatMap(monitor -> monitor.findProblem(SystemClock.INSTANCE.getMonotonicMillis()).stream())
+                .toList();
+    }
+
     public void recordPublish(OperationResult result) {
+        publishFailures.recordResult(result, SystemClock.INSTANCE.getMonotonicMillis());
         publishes.labelValues(formatLabel(result.getStatus())).inc();
     }
 
