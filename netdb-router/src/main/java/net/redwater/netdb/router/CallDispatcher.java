@@ -23,6 +23,8 @@ final class CallDispatcher {
     static final Failure CLOSED = new Failure.Unavailable("the router is closed");
     private static final Failure OVERLOADED =
             new Failure.Busy(Duration.ofSeconds(1), "the router has " + MAX_PENDING_CALL_COUNT + " calls in progress");
+    private static final Failure PUBLICATION_REFUSED =
+            new Failure.Rejected("the router's loop has too many calls waiting to start a publication; start it again");
 
     private final Executor loop;
 
@@ -83,6 +85,24 @@ final class CallDispatcher {
 
     CompletableFuture<PublishResult> submitPublish(Consumer<Consumer<PublishResult>> operation) {
         return submitOperation(operation, failure -> failure);
+    }
+
+    /**
+     * Submits the first publish of a publication. The limit on calls does not apply, because only the loop retries it; the limit on
+     * services refuses it at once instead. If even the limit on queries is reached, {@code observer} also gets the result.
+     */
+    CompletableFuture<PublishResult> submitFirstPublish(
+            Consumer<Consumer<PublishResult>> operation, PublicationObserver observer) {
+        return submitOperation(
+                operation,
+                failure -> {
+                    if (!(failure instanceof Failure.Busy)) {
+                        return failure;
+                    }
+                    observer.handleResult(PUBLICATION_REFUSED);
+                    return PUBLICATION_REFUSED;
+                },
+                MAX_PENDING_QUERY_COUNT);
     }
 
     /** The timeout ends only the wait. A store that has been sent cannot be recalled, so the publish continues, and counts toward the limit on calls. */

@@ -175,7 +175,10 @@ public final class Client implements AutoCloseable {
     private Cancellable startLookup(
             LookupTarget target, Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
         return getOrCreateClient()
-                .lookup(target, recorder.andThen(metrics::recordLookupHealth).andThen(result -> callback.accept(ResultMapper.toLookupResult(result))));
+                .lookup(
+                        target,
+                        recorder.andThen(metrics::recordLookupHealth)
+                                .andThen(result -> callback.accept(ResultMapper.toLookupResult(result))));
     }
 
     private DirectoryClient getOrCreateClient() {

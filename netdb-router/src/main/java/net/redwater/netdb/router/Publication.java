@@ -2,6 +2,7 @@ package net.redwater.netdb.router;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -23,7 +24,7 @@ public final class Publication implements AutoCloseable {
             CallDispatcher dispatcher,
             DurabilityGate gate,
             ServicePublisher publisher,
-            Cancellable routerCloseListener,
+            PublicationObserver observer,
             ServiceRecord record,
             HostRole role,
             ReaderPolicy policy) {
@@ -31,8 +32,8 @@ public final class Publication implements AutoCloseable {
         this.dispatcher = dispatcher;
         this.gate = gate;
         this.publisher = publisher;
-        this.routerCloseListener = routerCloseListener;
-        this.firstResult = update(record, policy);
+        routerCloseListener = dispatcher.addCloseListener(() -> observer.handleResult(CallDispatcher.CLOSED));
+        this.firstResult = dispatcher.submitFirstPublish(createUpdate(record, policy), observer);
     }
 
     /** Returns the result of the first publish. If the network failed it, the router keeps retrying. */
@@ -62,10 +63,13 @@ public final class Publication implements AutoCloseable {
     /** After {@code timeout} the result is {@link Failure.Unavailable}, but the publish continues and may still be saved. */
     public CompletableFuture<PublishResult> update(ServiceRecord record, ReaderPolicy policy, CallTimeout timeout) {
         Objects.requireNonNull(timeout, "timeout");
+        return dispatcher.submitPublish(createUpdate(record, policy), timeout);
+    }
+
+    private Consumer<Consumer<PublishResult>> createUpdate(ServiceRecord record, ReaderPolicy policy) {
         Objects.requireNonNull(record, "record");
         Objects.requireNonNull(policy, "policy");
-        return dispatcher.submitPublish(
-                callback -> publisher.keepAlive(record, role, policy, gate.guardCall(callback)), timeout);
+        return callback -> publisher.keepAlive(record, role, policy, gate.guardCall(callback));
     }
 
     /**

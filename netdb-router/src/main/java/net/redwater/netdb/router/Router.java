@@ -209,7 +209,7 @@ public final class Router implements AutoCloseable {
                 dispatcher,
                 durabilityGate,
                 createPublisher(service, durabilityGate.guardObserver(asyncObserver)),
-                dispatcher.addCloseListener(() -> asyncObserver.handleResult(CallDispatcher.CLOSED)),
+                asyncObserver,
                 record,
                 role,
                 policy);

@@ -327,6 +327,7 @@ public final class ServiceRegistry {
         private RegistrationStore.Row row;
         private @Nullable RegisterCall lastCall;
         private Optional<PublishResult> lastResult = Optional.empty();
+        private long resultCount;
 
         Registration(RegistrationStore.Row row) {
             this.row = row;
@@ -335,7 +336,13 @@ public final class ServiceRegistry {
 
         @Override
         public void handleResult(PublishResult result) {
-            lastResult = Optional.of(result);
+            long resultNumber = ++resultCount;
+            gate.guardCall(guardedResult -> {
+                        if (resultNumber == resultCount) {
+                            lastResult = Optional.of(guardedResult);
+                        }
+                    })
+                    .accept(result);
         }
 
         void publishRecord(RegistrationStore.Row newRow, ReaderPolicy policy, Consumer<PublishResult> callback) {

@@ -33,6 +33,11 @@ class CallDispatcherTest {
 
         assertThat(dispatcher.submitPublish(callback -> {}).join()).isInstanceOf(Failure.Busy.class);
         assertThat(dispatcher.submitQuery(() -> "status").join()).isEqualTo("status");
+        PublishResult result = new Failure.Unavailable("from the loop");
+        assertThat(dispatcher
+                        .submitFirstPublish(callback -> callback.accept(result), PublicationObserver.NONE)
+                        .join())
+                .isEqualTo(result);
 
         dispatcher.close();
         assertThat(pendingCalls).allMatch(call -> call.join() instanceof Failure.Unavailable);

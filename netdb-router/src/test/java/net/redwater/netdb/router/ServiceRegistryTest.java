@@ -89,6 +89,19 @@ class ServiceRegistryTest {
     }
 
     @Test
+    void unwrittenRegistrationIsNotListedAsSaved() throws Exception {
+        WriteFault fault = new WriteFault(stateFile);
+        assertThat(registerService(master, 1)).isEqualTo(DurabilityGate.NOT_DURABLE);
+
+        LoopbackNetwork.waitUntil(
+                "the publish has a result",
+                () -> host.getServices().list().join().get(0).lastResult().isPresent());
+
+        assertThat(host.getServices().list().join().get(0).lastResult()).contains(DurabilityGate.NOT_DURABLE);
+        fault.close();
+    }
+
+    @Test
     void noRetryOfAWithdrawalSucceedsUntilItsErasureIsDurable() throws Exception {
         assertSaved(registerService(master, 1));
         WriteFault fault = new WriteFault(stateFile);

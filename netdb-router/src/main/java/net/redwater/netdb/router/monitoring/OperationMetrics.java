@@ -1,7 +1,5 @@
 package net.redwater.netdb.router.monitoring;
 
-import java.util.stream.Stream;
-import net.redwater.netdb.router.runtime.SystemClock;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -11,8 +9,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.OperationResult.Status;
+import net.redwater.netdb.router.runtime.SystemClock;
 
 /** Outcomes and latency of the lookups and publishes that applications make through one router. Thread-safe. */
 public final class OperationMetrics {

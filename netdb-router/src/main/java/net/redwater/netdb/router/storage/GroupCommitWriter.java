@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -39,7 +40,7 @@ final class GroupCommitWriter {
     }
 
     /** The writes up to {@code sequence} that have had no attempt yet. */
-    private record Batch(List<Write> writes, long sequence, long startNanos, boolean last) {}
+    private record Batch(List<Write> writes, long sequence, boolean last) {}
 
     private final Path file;
     private final Connection connection;
@@ -59,7 +60,9 @@ final class GroupCommitWriter {
     private long durableSequence;
     private long droppedWriteCount;
     private boolean lastCommitFailed;
-    private @Nullable Batch currentBatch;
+
+    /** When the commit or purge in progress began. */
+    private OptionalLong workStartNanos = OptionalLong.empty();
 
     // Used only by the writer's thread.
     private final WriteBacklog failedWrites = new WriteBacklog();
@@ -93,6 +96,11 @@ final class GroupCommitWriter {
         return sequence;
     }
 
+    /** Runs {@code submitter}, whose writes then share one transaction. It must not block. */
+    synchronized void submitTogether(Runnable submitter) {
+        submitter.run();
+    }
+
     void addCommitListener(Runnable listener) {
         commitListeners.add(listener);
     }
@@ -103,7 +111,8 @@ final class GroupCommitWriter {
 
     synchronized boolean isFailingOrStalled() {
         return lastCommitFailed
-                || (currentBatch != null && System.nanoTime() - currentBatch.startNanos() > STALL_THRESHOLD.toNanos());
+                || (workStartNanos.isPresent()
+                        && System.nanoTime() - workStartNanos.getAsLong() > STALL_THRESHOLD.toNanos());
     }
 
     boolean isPurgeFailing() {
@@ -163,8 +172,8 @@ final class GroupCommitWriter {
         queue.clear();
         refusedWrites.getWrites().clear();
         queuedBytes = 0;
-        currentBatch = new Batch(writes, submittedSequence, System.nanoTime(), closed);
-        return currentBatch;
+        setWorking(true);
+        return new Batch(writes, submittedSequence, closed);
     }
 
     private void commitUntilClosed() {
@@ -220,7 +229,7 @@ final class GroupCommitWriter {
 
     /** After a successful commit, returns how many writes were dropped since the previous one. */
     private synchronized long recordCommit(Batch batch, boolean durable) {
-        currentBatch = null;
+        setWorking(false);
         lastCommitFailed = !durable;
         if (!durable) {
             return 0;
@@ -232,9 +241,15 @@ final class GroupCommitWriter {
     }
 
     private void executePurge(DeletedDataPurge purge) {
+        setWorking(true);
         lastPurgeFailed = !tryExecute(() -> purge.execute(connection));
+        setWorking(false);
         pendingPurge = lastPurgeFailed ? purge : null;
         nextPurgeTimeNanos = System.nanoTime() + PURGE_RETRY_INTERVAL.toNanos();
+    }
+
+    private synchronized void setWorking(boolean working) {
+        workStartNanos = working ? OptionalLong.of(System.nanoTime()) : OptionalLong.empty();
     }
 
     private boolean tryExecute(SqlAction action) {

@@ -15,12 +15,14 @@ public final class RollbackDetector implements ErasableStorage {
     private static final Logger LOG = AsyncLogger.getLogger(RollbackDetector.class);
     private static final String ALARM_FILE = "services.lost";
 
+    private final SqliteDatabase database;
     private final ErasableStorage storage;
     private final MirroredRow changes;
     private final Path alarmFile;
 
     /** The caller must not use the table {@code VERSIONS}. */
     public RollbackDetector(SqliteDatabase database, long namespace, Executor loop, Path directory) throws IOException {
+        this.database = database;
         storage = database.createStorage(namespace, loop);
         changes = new MirroredRow(database, namespace, loop, "change-count", directory.resolve("services.changes"));
         alarmFile = directory.resolve(ALARM_FILE);
@@ -58,25 +60,30 @@ public final class RollbackDetector implements ErasableStorage {
 
     @Override
     public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
-        countChange();
-        storage.put(table, key, value, callback);
+        writeWithCount(() -> storage.put(table, key, value, callback));
     }
 
     @Override
     public void delete(Table table, byte[] key) {
-        countChange();
-        storage.delete(table, key);
+        writeWithCount(() -> storage.delete(table, key));
     }
 
     @Override
     public void erase(Table table, byte[] key, WriteCallback callback) {
-        countChange();
-        storage.erase(table, key, callback);
+        writeWithCount(() -> storage.erase(table, key, callback));
     }
 
     @Override
     public void flush(Table table, WriteCallback callback) {
         storage.flush(table, callback);
+    }
+
+    /** A backup that had the count without its change would hide the loss of that change. */
+    private void writeWithCount(Runnable write) {
+        database.submitTogether(() -> {
+            countChange();
+            write.run();
+        });
     }
 
     private void countChange() {

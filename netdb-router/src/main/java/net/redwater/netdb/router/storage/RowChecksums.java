@@ -29,6 +29,13 @@ public final class RowChecksums {
     /** A row of schema version 1 has no checksum. */
     private static final String IS_INTACT = "(checksum IS NULL OR checksum = " + CHECKSUM + ")";
 
+    /** One bit distinguishes a text from a blob. The checksum reads both alike, but a query for one does not match the other. */
+    private static final String IS_DAMAGED = "(NOT " + IS_INTACT
+            + " OR typeof(namespace) || typeof(table_name) || typeof(key) || typeof(value) != 'integertextblobblob')";
+
+    private static final String TYPED_COLUMNS =
+            "CAST(namespace AS INTEGER), CAST(table_name AS TEXT), CAST(key AS BLOB), CAST(value AS BLOB), checksum";
+
     /** Learns of each table that loses a row, before the row is deleted. */
     public interface LossListener {
         void handleLoss(long namespace, String tableName) throws IOException;
@@ -41,8 +48,7 @@ public final class RowChecksums {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
             Function.create(connection, "row_checksum", new ChecksumFunction());
-            if (hasRow(statement, TABLE_COPY, "NOT " + IS_INTACT)
-                    || hasRow(statement, INDEX_COPY, "NOT " + IS_INTACT)) {
+            if (hasRow(statement, TABLE_COPY, IS_DAMAGED) || hasRow(statement, INDEX_COPY, IS_DAMAGED)) {
                 LOG.warn("{} has damaged rows, and is rebuilt", file);
                 rebuildTable(statement, listener);
             }
@@ -76,7 +82,8 @@ public final class RowChecksums {
         statement.execute(
                 "CREATE TEMP TABLE intact (namespace, table_name, key, value, checksum, UNIQUE (namespace, table_name, key))");
         for (String source : List.of(TABLE_COPY, INDEX_COPY)) {
-            statement.execute("INSERT OR IGNORE INTO intact SELECT * FROM " + source + " WHERE " + IS_INTACT);
+            statement.execute(
+                    "INSERT OR IGNORE INTO intact SELECT " + TYPED_COLUMNS + " FROM " + source + " WHERE " + IS_INTACT);
         }
         try (ResultSet rows = statement.executeQuery(
                 "SELECT namespace, table_name, count(*) FROM " + TABLE_COPY + " WHERE NOT " + IS_INTACT

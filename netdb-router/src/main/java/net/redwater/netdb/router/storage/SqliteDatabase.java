@@ -100,7 +100,7 @@ public final class SqliteDatabase implements AutoCloseable {
         result.join();
     }
 
-    /** Returns whether the last commit failed, or the current one takes too long. */
+    /** Returns whether the last commit failed, or the current commit or purge takes too long. */
     public boolean isFailingOrStalled() {
         return writer.isFailingOrStalled();
     }
@@ -121,6 +121,11 @@ public final class SqliteDatabase implements AutoCloseable {
             throw new UncheckedIOException(
                     new IOException("cannot close " + file + ": " + exception.getMessage(), exception));
         }
+    }
+
+    /** Runs {@code submitter}, whose writes then share one transaction. It must not block or read. */
+    void submitTogether(Runnable submitter) {
+        writer.submitTogether(submitter);
     }
 
     /** {@code listener} runs on the writer's thread after each successful commit, before its callbacks. It must not throw. */

@@ -61,6 +61,18 @@ class RowChecksumsTest {
         assertThat(CorruptionCheck.findDamage(file)).isEmpty();
     }
 
+    /** The offsets are those of the types of the table name and the key, in the record's header. */
+    @ParameterizedTest
+    @CsvSource({"false, -5", "false, -4", "true, -4", "true, -3"})
+    void repairsTheTypeInEitherCopyOfThePrimaryKey(boolean inIndex, int offset) throws Exception {
+        flipBit("ROUTER_STATEother key", inIndex, offset, 1);
+
+        assertThat(repairAndLoadRows()).isEqualTo(ROWS);
+
+        assertThat(losses).isEmpty();
+        assertThat(CorruptionCheck.findDamage(file)).isEmpty();
+    }
+
     /** Offset 0 is the value, and 11 the checksum. */
     @ParameterizedTest
     @ValueSource(ints = {0, 11})
@@ -98,11 +110,15 @@ class RowChecksumsTest {
         assertThat(repairAndLoadRows()).doesNotContainKey("first key");
     }
 
-    /** The table's page precedes the index's. */
     private void flipBit(String text, boolean inIndex, int offset) throws IOException {
+        flipBit(text, inIndex, offset, 0x10);
+    }
+
+    /** The table's page precedes the index's. */
+    private void flipBit(String text, boolean inIndex, int offset, int mask) throws IOException {
         byte[] content = Files.readAllBytes(file);
         String contentText = DatabaseFiles.toText(content);
-        content[(inIndex ? contentText.lastIndexOf(text) : contentText.indexOf(text)) + offset] ^= 0x10;
+        content[(inIndex ? contentText.lastIndexOf(text) : contentText.indexOf(text)) + offset] ^= (byte) mask;
         Files.write(file, content);
     }
 
