@@ -41,7 +41,11 @@ class ErasedFloodfillsTest {
         network.advanceTime(60_000);
         network.getRouters().subList(3, floodfillCount).forEach(SimulatedRouter::crash);
 
-        restartWithErasedDisks(network.getRouters().subList(0, 3));
+        List<SimulatedRouter> erased = network.getRouters().subList(0, 3);
+        restartWithErasedDisks(erased);
+        // Founders without a roster first wait for a backup of it, so that they found no second network.
+        network.runUntil(
+                () -> erased.stream().allMatch(router -> router.getNode().getMembership().isReady()), 11_000);
         network.advanceTime(15_000);
 
         // A fourth floodfill may hold a higher version, so the others then store the record without acknowledging it
