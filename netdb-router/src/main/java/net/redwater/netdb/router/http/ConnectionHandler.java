@@ -7,8 +7,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -42,6 +45,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
 
     private int pipeliningPermitCount;
+    private boolean continueDeferred;
 
     /**
      * All connections of a server share the two semaphores.
@@ -57,8 +61,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         this.streamPermits = streamPermits;
     }
 
-    boolean hasPendingResponse() {
-        return !pendingResponses.isEmpty();
+    /** Returns whether the arriving request's 100 Continue would overtake a response. Then this handler sends it after the last one. */
+    boolean deferContinue() {
+        continueDeferred = !pendingResponses.isEmpty();
+        return continueDeferred;
     }
 
     @Override
@@ -112,7 +118,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (!context.channel().isActive()) {
             return;
         }
-        boolean needsPermit = !hasToken && hasPendingResponse();
+        continueDeferred = false;
+        boolean needsPermit = !hasToken && !pendingResponses.isEmpty();
         if (pendingResponses.size() == MAX_PIPELINED_REQUESTS || (needsPermit && !pipeliningPermits.tryAcquire())) {
             // From the head of the pipeline, which skips a lingering close: no later request may be executed.
             context.pipeline().firstContext().close();
@@ -154,6 +161,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (!pendingResponses.isEmpty() && context.channel().isActive()) {
             dispatchLeadingReads();
             writeNextResponse(context);
+        } else if (continueDeferred) {
+            continueDeferred = false;
+            context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 

@@ -66,7 +66,7 @@ final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
                                 .setTrailersFactory(new BoundedHeadersFactory())),
                         new HttpServerKeepAliveHandler(),
                         new AnonymousBodyFilter(routes),
-                        new RequestAggregator(handler::hasPendingResponse),
+                        new RequestAggregator(handler::deferContinue),
                         handler);
     }
 

@@ -17,11 +17,11 @@ final class RequestAggregator extends HttpObjectAggregator {
     /** Enough for a 4 KiB record in which every character is a six-byte JSON escape. */
     static final int MAX_BODY_BYTES = 32 * 1024;
 
-    private final BooleanSupplier responsePending;
+    private final BooleanSupplier continueDeferrer;
 
-    RequestAggregator(BooleanSupplier responsePending) {
+    RequestAggregator(BooleanSupplier continueDeferrer) {
         super(MAX_BODY_BYTES);
-        this.responsePending = responsePending;
+        this.continueDeferrer = continueDeferrer;
     }
 
     /**
@@ -32,7 +32,7 @@ final class RequestAggregator extends HttpObjectAggregator {
     protected @Nullable Object newContinueResponse(HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
         if (!HttpUtil.is100ContinueExpected(start)
                 || isContentLengthInvalid(start, maxContentLength)
-                || responsePending.getAsBoolean()) {
+                || continueDeferrer.getAsBoolean()) {
             return null;
         }
         // Removes any further Expect header, which the superclass would refuse.

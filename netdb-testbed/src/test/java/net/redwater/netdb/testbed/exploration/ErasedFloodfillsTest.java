@@ -45,7 +45,9 @@ class ErasedFloodfillsTest {
         restartWithErasedDisks(erased);
         // Founders without a roster first wait for a backup of it, so that they found no second network.
         network.runUntil(
-                () -> erased.stream().allMatch(router -> router.getNode().getMembership().isReady()), 11_000);
+                () -> erased.stream()
+                        .allMatch(router -> router.getNode().getMembership().isReady()),
+                11_000);
         network.advanceTime(15_000);
 
         // A fourth floodfill may hold a higher version, so the others then store the record without acknowledging it
