@@ -35,6 +35,9 @@ final class GroupCommitWriter {
     /** A call may have to wait for two commits, so longer ones exceed its 10 s. */
     private static final Duration STALL_THRESHOLD = Duration.ofSeconds(5);
 
+    /** How long a stall is reported after its end, unless a prompt commit follows. A slow disk must not look healthy between commits. */
+    private static final Duration STALL_REPORT_DURATION = Duration.ofSeconds(30);
+
     private interface SqlAction {
         void execute() throws SQLException;
     }
@@ -63,6 +66,8 @@ final class GroupCommitWriter {
 
     /** When the commit or purge in progress began. */
     private OptionalLong workStartNanos = OptionalLong.empty();
+
+    private long stallReportEndNanos = System.nanoTime();
 
     // Used only by the writer's thread.
     private final WriteBacklog failedWrites = new WriteBacklog();
@@ -110,9 +115,12 @@ final class GroupCommitWriter {
     }
 
     synchronized boolean isFailingOrStalled() {
-        return lastCommitFailed
-                || (workStartNanos.isPresent()
-                        && System.nanoTime() - workStartNanos.getAsLong() > STALL_THRESHOLD.toNanos());
+        long nowNanos = System.nanoTime();
+        return lastCommitFailed || isWorkStalled(nowNanos) || nowNanos - stallReportEndNanos < 0;
+    }
+
+    private synchronized boolean isWorkStalled(long nowNanos) {
+        return workStartNanos.isPresent() && nowNanos - workStartNanos.getAsLong() > STALL_THRESHOLD.toNanos();
     }
 
     boolean isPurgeFailing() {
@@ -172,7 +180,7 @@ final class GroupCommitWriter {
         queue.clear();
         refusedWrites.getWrites().clear();
         queuedBytes = 0;
-        setWorking(true);
+        startWork();
         return new Batch(writes, submittedSequence, closed);
     }
 
@@ -229,7 +237,7 @@ final class GroupCommitWriter {
 
     /** After a successful commit, returns how many writes were dropped since the previous one. */
     private synchronized long recordCommit(Batch batch, boolean durable) {
-        setWorking(false);
+        endWork();
         lastCommitFailed = !durable;
         if (!durable) {
             return 0;
@@ -241,15 +249,21 @@ final class GroupCommitWriter {
     }
 
     private void executePurge(DeletedDataPurge purge) {
-        setWorking(true);
+        startWork();
         lastPurgeFailed = !tryExecute(() -> purge.execute(connection));
-        setWorking(false);
+        endWork();
         pendingPurge = lastPurgeFailed ? purge : null;
         nextPurgeTimeNanos = System.nanoTime() + PURGE_RETRY_INTERVAL.toNanos();
     }
 
-    private synchronized void setWorking(boolean working) {
-        workStartNanos = working ? OptionalLong.of(System.nanoTime()) : OptionalLong.empty();
+    private synchronized void startWork() {
+        workStartNanos = OptionalLong.of(System.nanoTime());
+    }
+
+    private synchronized void endWork() {
+        long nowNanos = System.nanoTime();
+        stallReportEndNanos = nowNanos + (isWorkStalled(nowNanos) ? STALL_REPORT_DURATION.toNanos() : 0);
+        workStartNanos = OptionalLong.empty();
     }
 
     private boolean tryExecute(SqlAction action) {

@@ -100,7 +100,7 @@ public final class SqliteDatabase implements AutoCloseable {
         result.join();
     }
 
-    /** Returns whether the last commit failed, or the current commit or purge takes too long. */
+    /** Returns whether the last commit failed, or the current or latest commit or purge took too long. */
     public boolean isFailingOrStalled() {
         return writer.isFailingOrStalled();
     }

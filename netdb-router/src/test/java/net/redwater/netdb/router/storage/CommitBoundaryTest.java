@@ -62,7 +62,6 @@ class CommitBoundaryTest {
                 statement.execute("COMMIT");
                 writer.close();
             }
-            assertThat(writer.isFailingOrStalled()).isFalse();
         }
     }
 }

@@ -253,7 +253,9 @@ class SqliteDatabaseTest {
         }
 
         assertThat(write.join()).isTrue();
-        assertThat(database.isFailingOrStalled()).isFalse();
+        assertThat(database.isFailingOrStalled()).as("between commits").isTrue();
+        assertThat(putRecord(2, 10).join()).isTrue();
+        assertThat(database.isFailingOrStalled()).as("after a prompt commit").isFalse();
     }
 
     @Test
