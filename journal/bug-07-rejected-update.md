@@ -8,8 +8,7 @@ erased the working key. The service lapsed.
 **Cause.** The registry replaced the key and the record before the core had validated them. It took every delegation for newer than the
 master key, and skipped validation on an unverified clock.
 
-**Fix.** An update with another delegated key, or on an unverified clock, first waits for a lookup by the registered key, for at most half
-of its timeout. It is then checked against the clock and that key's version floor. `RegistrationQueue` keeps a service's calls in order
+**Fix.** An update with another delegated key, or on an unverified clock, first waits for a lookup by the registered key, for at most 5 s. It is then checked against the clock and that key's version floor. `RegistrationQueue` keeps a service's calls in order
 meanwhile. An update that is invalid by a clock that is still unverified is `UNAVAILABLE`, and changes nothing.
 
 If only the publish finds the rejection, a first registration is removed again, and an update with the same, retired key gets its previous

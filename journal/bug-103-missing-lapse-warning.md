@@ -33,8 +33,15 @@ alert rule reads `netdb_publishes_total`. From reading, the counter also rises o
 
 ## Test
 
-`LapseWarningTest.restartedPrimaryWarns` and `standbyWarnsIfItsTakeoverFails`.
+`LapseWarningTest.restartedPrimaryWarns` and `standbyWarnsIfItsTakeoverFails`, `ServiceLapseTest`, and `ConcurrentCallsTest.hostThatCannotReplaceTheRecordOfAnEarlierCallWarnsBeforeItsLapse`.
 
 ## Fix
 
-No fix yet.
+Until its own first save, a host warns of the newest record that it knows: the one that each publish's lookup finds, or at the start the last that it has signed or seen,
+also before a restart. While the record has lapsed and publishes are `BUSY` or `UNAVAILABLE`, the router is unhealthy, so an alert lasts as long as the outage.
+
+The first fix used only the lookups, and so missed a host that is cut off.
+
+## Cost
+
+A router is also unhealthy while the first publish of a hosted service fails. If a restarted host's last signature was not saved and its lookups fail, the warning is late by up to a lifetime.

@@ -12,7 +12,8 @@ A publish without a lookup was stored in all epochs at once, and the next epoch 
 
 ## Fix
 
-A widening looks up first. Without a lookup, later epochs get the record only once the current one has accepted it.
+A widening looks up first. Without a lookup, later epochs get the record only once the current one has accepted it. After a lookup, the same holds for an epoch
+that a concurrent record may not reach, since a key can be retired between its lookup and its store.
 
 ## Test
 
@@ -20,8 +21,8 @@ A widening looks up first. Without a lookup, later epochs get the record only on
 
 ## Cost
 
-Near a rotation, such a publish takes one more round trip, and does not reach the next epoch while the current one fails.
+Near a rotation, such a publish takes one more round trip, and does not reach the next epoch while the current one fails. After a lookup, that is so for 139 s per rotation.
 
 ## Failed attempts and limits
 
-A key that is retired between a successful lookup and the store can still reach the next epoch.
+Deferring every later epoch was rejected on paper: on a slow path two stores in a row would time out for longer than a lifetime.

@@ -17,6 +17,8 @@ Found by a model tester at commit 0f8ccf8b.
 **Cause.** `PublishRequest.encodeResult` computes the publish time as the expiry minus the service lifetime. A record that ends with
 its delegation is shorter, so that time is up to 11 minutes early.
 
-**Test.** `SavedEntryPointsTest.resultOmitsExpiredEntryPointNearTheEndOfADelegation`, marked `@KnownIssue`.
+**Test.** `SavedEntryPointsTest.resultOmitsExpiredEntryPointNearTheEndOfADelegation`.
 
-**Fix.** None yet.
+**Fix.** `PublishResult.Saved` carries the publish time.
+
+**Cost.** That record has one more component.

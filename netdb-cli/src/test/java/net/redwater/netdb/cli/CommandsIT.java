@@ -146,6 +146,27 @@ final class CommandsIT {
     }
 
     @Test
+    void standbyKeepsItsRoleUntilItIsPromoted() throws Exception {
+        TestService service = TestService.create(directory);
+        Path key = service.delegateKey("role.key");
+        String entryPoint = TestService.GATEWAY + ":1@90m";
+        runJsonCommand("publish", "--data-dir", publisher, "--key", key, "--entry-point", entryPoint);
+        runJsonCommand(
+                "service", "register", "--standby", "--data-dir", reader, "--key", key, "--entry-point", entryPoint);
+
+        JsonNode updated =
+                runJsonCommand("service", "register", "--data-dir", reader, "--key", key, "--entry-point", entryPoint);
+        runCommand("service", "withdraw", "--data-dir", reader, service.address())
+                .assertBadInput("standby");
+        JsonNode promoted = runJsonCommand(
+                "service", "register", "--no-standby", "--data-dir", reader, "--key", key, "--entry-point", entryPoint);
+
+        assertThat(updated.get("status").asText()).isEqualTo("STANDBY");
+        assertThat(promoted.at("/entry_points/0/expires_in").asText()).isEqualTo("90m");
+        runJsonCommand("service", "withdraw", "--data-dir", reader, service.address());
+    }
+
+    @Test
     void onlyAuthorizedClientReadsTheRecordUntilItIsWithdrawn(@TempDir Path keyDirectory) throws Exception {
         TestService service = TestService.create(directory);
         Path clientKey = keyDirectory.resolve("client.key");

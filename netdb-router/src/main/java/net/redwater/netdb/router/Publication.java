@@ -86,7 +86,7 @@ public final class Publication implements AutoCloseable {
         return dispatcher.submitPublish(callback -> publisher.withdraw(gate.guardCall(callback)), timeout);
     }
 
-    /** Stops republishing and releases the tunnels. The last saved version can be found until it expires. */
+    /** Stops republishing, cancels the publishes in progress and releases the tunnels. A withdrawal continues. The last saved version can be found until it expires. */
     @Override
     public void close() {
         routerCloseListener.cancel();

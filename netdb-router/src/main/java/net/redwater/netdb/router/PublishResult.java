@@ -6,7 +6,7 @@ import java.time.Instant;
 public sealed interface PublishResult
         permits PublishResult.Saved, PublishResult.Standby, PublishResult.Superseded, Failure {
     /** The version is on the disks of a majority of its replicas. If {@code confirmed}, it also withstands 2 that lie. */
-    record Saved(boolean confirmed, long version, Instant expiresAt) implements PublishResult {}
+    record Saved(boolean confirmed, long version, Instant expiresAt, Instant publishedAt) implements PublishResult {}
 
     /** This standby publishes nothing, because another host's {@code version} is live until {@code expiresAt}. */
     record Standby(long version, Instant expiresAt) implements PublishResult {}

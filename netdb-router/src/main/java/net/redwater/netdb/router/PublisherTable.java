@@ -56,6 +56,17 @@ final class PublisherTable {
                                 + ". Give them the current list, or widen their readers with --widen-readers.");
     }
 
+    /** Describes the hosted services that clients cannot find because their publishes fail. */
+    Optional<String> findLapseProblem() {
+        long lapsedCount =
+                ownedPublishers.values().stream().filter(Publisher::hasLapsed).count();
+        return lapsedCount == 0
+                ? Optional.empty()
+                : Optional.of("Services whose records or entry points have lapsed because their publishes fail: "
+                        + lapsedCount
+                        + ". The router keeps retrying; netdb service list shows the cause for registered ones.");
+    }
+
     /** Returns why {@code service} cannot be acquired now, if it cannot. */
     Optional<Failure> findConflict(ServiceIdentity service) {
         RecordKey key = service.address().key();

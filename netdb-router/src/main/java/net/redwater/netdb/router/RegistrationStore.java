@@ -2,13 +2,17 @@ package net.redwater.netdb.router;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -26,6 +30,9 @@ final class RegistrationStore {
     /** Precedes the role and the clients. A row of release 0.1.0 is only a record, whose first byte is at most 16. */
     private static final int FORMAT_MARKER = 0x80;
 
+    /** Like {@link #FORMAT_MARKER}, with the pending widening and the entry points' lifetimes after the clients. */
+    private static final int EXTENDED_FORMAT_MARKER = 0x81;
+
     private final ErasableStorage storage;
     private final CryptoSuite crypto;
     private final LossReporter lossReporter;
@@ -35,7 +42,12 @@ final class RegistrationStore {
         void reportLoss() throws IOException;
     }
 
-    record Row(ServiceIdentity service, ServiceRecord record, HostRole role) {}
+    /** {@code pendingWidening} is the wall time of a call whose permission to widen the readers no save has used yet. */
+    record Row(ServiceIdentity service, ServiceRecord record, HostRole role, OptionalLong pendingWidening) {
+        Row(ServiceIdentity service, ServiceRecord record, HostRole role) {
+            this(service, record, role, OptionalLong.empty());
+        }
+    }
 
     /** {@code storage} must be a namespace that the core does not use. */
     RegistrationStore(ErasableStorage storage, CryptoSuite crypto, LossReporter lossReporter) {
@@ -65,12 +77,20 @@ final class RegistrationStore {
 
     void put(Row row, Storage.WriteCallback callback) {
         List<ClientPublicKey> clients = row.record().authorizedClients();
+        List<EntryPoint> entryPoints = row.record().entryPoints();
+        boolean isExtended =
+                row.pendingWidening().isPresent() || entryPoints.stream().anyMatch(EntryPoint::hasLifetime);
         ByteWriter writer = new ByteWriter()
-                .writeU8(FORMAT_MARKER)
+                .writeU8(isExtended ? EXTENDED_FORMAT_MARKER : FORMAT_MARKER)
                 .writeBoolean(row.role() == HostRole.STANDBY)
                 .writeBoolean(clients != null);
         if (clients != null) {
             writer.writeList(clients, client -> writer.writeBytes(client.toByteArray()));
+        }
+        if (isExtended) {
+            writer.writeBoolean(row.pendingWidening().isPresent());
+            row.pendingWidening().ifPresent(writer::writeLong);
+            writer.writeList(entryPoints, entryPoint -> writer.writeLong(entryPoint.lifetimeMillis()));
         }
         storage.put(
                 TABLE,
@@ -108,14 +128,27 @@ final class RegistrationStore {
 
     private static Row decodeRow(ServiceIdentity service, byte[] value) {
         ByteReader reader = new ByteReader(value);
-        if (reader.readU8() != FORMAT_MARKER) {
+        int marker = reader.readU8();
+        if (marker != FORMAT_MARKER && marker != EXTENDED_FORMAT_MARKER) {
             return new Row(service, ServiceRecord.decodeStored(value), HostRole.PRIMARY);
         }
         HostRole role = reader.readBoolean() ? HostRole.STANDBY : HostRole.PRIMARY;
         List<ClientPublicKey> clients = reader.readBoolean()
                 ? reader.readList(() -> ClientPublicKey.of(reader.readBytes(CryptoSuite.KEY_BYTES)))
                 : null;
+        boolean isExtended = marker == EXTENDED_FORMAT_MARKER;
+        OptionalLong pendingWidening =
+                isExtended && reader.readBoolean() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
+        Iterator<Long> lifetimes = (isExtended ? reader.readList(reader::readLong) : List.<Long>of()).iterator();
         ServiceRecord record = ServiceRecord.decodeStored(reader.readRemainingBytes());
-        return new Row(service, new ServiceRecord(record.entryPoints(), record.options(), clients), role);
+        List<EntryPoint> entryPoints = new ArrayList<>();
+        for (EntryPoint entryPoint : record.entryPoints()) {
+            entryPoints.add(new EntryPoint(
+                    entryPoint.gateway(),
+                    entryPoint.tunnelId(),
+                    entryPoint.expiresAtMillis(),
+                    lifetimes.hasNext() ? lifetimes.next() : 0));
+        }
+        return new Row(service, new ServiceRecord(entryPoints, record.options(), clients), role, pendingWidening);
     }
 }

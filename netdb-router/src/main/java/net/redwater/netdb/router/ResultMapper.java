@@ -23,7 +23,10 @@ final class ResultMapper {
         if (result instanceof OperationResult.Saved saved) {
             RecordHeader header = saved.record().getHeader();
             return new PublishResult.Saved(
-                    saved.confirmed(), header.version(), Instant.ofEpochMilli(header.expiresAtMillis()));
+                    saved.confirmed(),
+                    header.version(),
+                    Instant.ofEpochMilli(header.expiresAtMillis()),
+                    Instant.ofEpochMilli(header.publishTimeMillis()));
         }
         return toFailure(result);
     }

@@ -317,6 +317,7 @@ public final class Router implements AutoCloseable {
         return node.getStatus()
                 .withProblems(resources.findProblems())
                 .withProblems(publishers.findProblem().stream().toList())
+                .withProblems(publishers.findLapseProblem().stream().toList())
                 .withProblems(services.findProblem().stream().toList())
                 .withProblems(operationMetrics.findProblems())
                 .withProblems(duplicateDetector.findProblem().stream().toList());

@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublicationListener;
@@ -112,17 +113,32 @@ final class ServicePublisher {
 
     /** Publishes and republishes {@code record}; {@code callback} receives the first result. */
     void keepAlive(ServiceRecord record, HostRole role, ReaderPolicy policy, Consumer<PublishResult> callback) {
+        keepAlive(record, role, policy, OptionalLong.empty(), callback);
+    }
+
+    /** {@code pendingWidening} is as for {@link Publisher#hostService}. */
+    void keepAlive(
+            ServiceRecord record,
+            HostRole role,
+            ReaderPolicy policy,
+            OptionalLong pendingWidening,
+            Consumer<PublishResult> callback) {
         Optional<Failure> failure = findWidening(hostedRecord, record, policy).or(() -> acquireOwnership(record));
         if (failure.orElse(null) instanceof Failure.Busy busy) {
             hostedRecord = record;
             ownershipRetry.cancel();
-            ownershipRetry = publishers.scheduleRetry(busy, () -> keepAlive(record, role, policy, result -> {}));
+            ownershipRetry = publishers.scheduleRetry(
+                    busy, () -> keepAlive(record, role, policy, pendingWidening, result -> {}));
         }
         runAsOwner(failure, callback, owned -> {
             ownershipRetry.cancel();
             hostedRecord = record;
-            owned.hostService(record, role, policy, new ResultListener(callback));
+            owned.hostService(record, role, policy, pendingWidening, new ResultListener(callback));
         });
+    }
+
+    boolean hasPendingWidening() {
+        return publisher != null && publisher.findPendingWidening().isPresent();
     }
 
     /** States that the hosted record is that of a registration which was stored before the router's start. */

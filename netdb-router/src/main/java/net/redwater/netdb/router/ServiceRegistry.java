@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -37,6 +38,14 @@ public final class ServiceRegistry {
             new Failure.Rejected(RejectionReason.DELEGATION_SUPERSEDED.getDescription());
     private static final Failure NOT_LIVE = new Failure.Unavailable("the saved record may have expired");
 
+    private static final Failure STANDBY_NOT_ACTIVE = new Failure.Rejected(
+            "this router is a standby, and the live record may be that of another host; to retire this host, unregister the service"
+                    + " without a withdrawal, and to end the service, then withdraw it on the active host");
+
+    /** A caller's timeout limits only its wait for the result, and not the validation. */
+    private static final long CHANGE_TIMEOUT_MILLIS =
+            CallTimeout.DEFAULT.getDuration().toMillis();
+
     private final CallDispatcher dispatcher;
     private final Clock clock;
     private final NetworkParameters parameters;
@@ -65,9 +74,15 @@ public final class ServiceRegistry {
         this.publisherFactory = publisherFactory;
     }
 
-    /** Registers a service as its {@link HostRole#PRIMARY primary} host. */
+    /** Registers a service as its {@link HostRole#PRIMARY primary} host, or updates it and keeps its role. */
     public CompletableFuture<PublishResult> register(ServiceIdentity service, ServiceRecord record) {
-        return register(service, record, HostRole.PRIMARY);
+        return register(service, record, ReaderPolicy.KEEP_RESTRICTION, CallTimeout.DEFAULT);
+    }
+
+    /** Like {@link #register(ServiceIdentity, ServiceRecord)}, with a policy and a timeout. */
+    public CompletableFuture<PublishResult> register(
+            ServiceIdentity service, ServiceRecord record, ReaderPolicy policy, CallTimeout timeout) {
+        return submitRegistration(service, record, Optional.empty(), policy, timeout);
     }
 
     /**
@@ -82,7 +97,7 @@ public final class ServiceRegistry {
         return register(service, record, role, ReaderPolicy.KEEP_RESTRICTION);
     }
 
-    /** With {@link ReaderPolicy#WIDEN}, {@code record} may add authorized clients or admit everyone. The policy is not stored. */
+    /** With {@link ReaderPolicy#WIDEN}, {@code record} may add authorized clients or admit everyone. That lasts until the first save. */
     public CompletableFuture<PublishResult> register(
             ServiceIdentity service, ServiceRecord record, HostRole role, ReaderPolicy policy) {
         return register(service, record, role, policy, CallTimeout.DEFAULT);
@@ -91,13 +106,7 @@ public final class ServiceRegistry {
     /** After {@code timeout} the result is {@link Failure.Unavailable}, but the registration continues and may still be saved. */
     public CompletableFuture<PublishResult> register(
             ServiceIdentity service, ServiceRecord record, HostRole role, ReaderPolicy policy, CallTimeout timeout) {
-        Objects.requireNonNull(timeout, "timeout");
-        Objects.requireNonNull(policy, "policy");
-        RegistrationStore.Row row = new RegistrationStore.Row(
-                Objects.requireNonNull(service, "service"),
-                Objects.requireNonNull(record, "record"),
-                Objects.requireNonNull(role, "role"));
-        return dispatcher.submitPublish(callback -> new RegisterCall(row, policy, timeout, callback).start(), timeout);
+        return submitRegistration(service, record, Optional.of(Objects.requireNonNull(role, "role")), policy, timeout);
     }
 
     /**
@@ -126,7 +135,10 @@ public final class ServiceRegistry {
                 .thenApply(Supplier::get);
     }
 
-    /** Erases a service's key from disk and withdraws its record. The result is empty if {@code address} is not registered. */
+    /**
+     * Erases a service's key from disk and withdraws its record. The result is empty if {@code address} is not registered. It is
+     * rejected on a standby that has not taken over.
+     */
     public CompletableFuture<Optional<PublishResult>> unregister(ServiceAddress address) {
         return unregister(address, CallTimeout.DEFAULT);
     }
@@ -190,7 +202,26 @@ public final class ServiceRegistry {
         };
     }
 
+    private CompletableFuture<PublishResult> submitRegistration(
+            ServiceIdentity service,
+            ServiceRecord record,
+            Optional<HostRole> role,
+            ReaderPolicy policy,
+            CallTimeout timeout) {
+        Objects.requireNonNull(timeout, "timeout");
+        Objects.requireNonNull(policy, "policy");
+        Objects.requireNonNull(service, "service");
+        Objects.requireNonNull(record, "record");
+        return dispatcher.submitPublish(
+                callback -> new RegisterCall(service, record, role, policy, callback).start(), timeout);
+    }
+
     private void removeRegistration(ServiceAddress address, Consumer<Optional<PublishResult>> callback) {
+        Registration existing = registrations.get(address);
+        if (existing != null && existing.row.role() == HostRole.STANDBY && !existing.isActive) {
+            callback.accept(Optional.of(STANDBY_NOT_ACTIVE));
+            return;
+        }
         queue.abortRequests(address);
         Registration registration = registrations.remove(address);
         if (registration == null) {
@@ -207,25 +238,34 @@ public final class ServiceRegistry {
 
     /** One call of {@link #register}. It is validated before it changes anything. */
     private final class RegisterCall implements RegistrationQueue.Request {
-        private final RegistrationStore.Row row;
+        private final ServiceIdentity service;
+        private final ServiceRecord record;
+
+        /** Empty to keep the registered role. */
+        private final Optional<HostRole> role;
+
         private final ServiceAddress address;
         private final ReaderPolicy policy;
-        private final long timeoutMillis;
         private final long startMillis = clock.getMonotonicMillis();
         private final PendingChange change;
 
         RegisterCall(
-                RegistrationStore.Row row, ReaderPolicy policy, CallTimeout timeout, Consumer<PublishResult> callback) {
-            this.row = row;
+                ServiceIdentity service,
+                ServiceRecord record,
+                Optional<HostRole> role,
+                ReaderPolicy policy,
+                Consumer<PublishResult> callback) {
+            this.service = service;
+            this.record = record;
+            this.role = role;
             this.policy = policy;
-            address = row.service().address();
-            timeoutMillis = timeout.getDuration().toMillis();
+            address = service.address();
             change = new PendingChange(gate.guardCall(callback));
         }
 
         /** Half of the timeout is left for the write and the publish. */
         void start() {
-            queue.submitRequest(address, this, timeoutMillis / 2);
+            queue.submitRequest(address, this, CHANGE_TIMEOUT_MILLIS / 2);
         }
 
         /** A lookup waits for a verified clock, and shows whether another host has retired the new key. */
@@ -233,8 +273,7 @@ public final class ServiceRegistry {
         public Optional<Cancellable> startLookup(Runnable callback) {
             Registration existing = registrations.get(address);
             return existing != null
-                            && (!clock.isVerified()
-                                    || (row.service().delegation() != null && !hasSameKey(existing.row)))
+                            && (!clock.isVerified() || (service.delegation() != null && !hasSameKey(existing.row)))
                             && findConflict(existing).isEmpty()
                     ? Optional.of(existing.publisher.refreshVersionFloor(callback))
                     : Optional.empty();
@@ -249,11 +288,12 @@ public final class ServiceRegistry {
         public void execute() {
             Registration existing = registrations.get(address);
             RegistrationStore.Row previous = existing == null ? null : existing.row;
+            RegistrationStore.Row row = createRow(previous);
             boolean sameKey = hasSameKey(previous);
             Registration registration = existing != null && sameKey ? existing : new Registration(row);
             Optional<Failure> failure = registration
                     .publisher
-                    .findRejection(row.record())
+                    .findRejection(record)
                     .or(() -> existing == null
                             ? Optional.empty()
                             : findConflict(existing).or(this::findUnverifiedRejection));
@@ -276,22 +316,31 @@ public final class ServiceRegistry {
             });
         }
 
+        /** An update that passes the validation without {@link ReaderPolicy#WIDEN} adds no reader, so it inherits an unused permission. */
+        private RegistrationStore.Row createRow(RegistrationStore.@Nullable Row previous) {
+            OptionalLong inheritedWidening = previous == null ? OptionalLong.empty() : previous.pendingWidening();
+            return new RegistrationStore.Row(
+                    service,
+                    record,
+                    role.orElse(previous == null ? HostRole.PRIMARY : previous.role()),
+                    policy == ReaderPolicy.WIDEN ? OptionalLong.of(clock.getWallTimeMillis()) : inheritedWidening);
+        }
+
         private boolean hasSameKey(RegistrationStore.@Nullable Row other) {
-            return other != null
-                    && Arrays.equals(other.service().seed(), row.service().seed());
+            return other != null && Arrays.equals(other.service().seed(), service.seed());
         }
 
         private Optional<Failure> findConflict(Registration existing) {
-            Delegation delegation = row.service().delegation();
+            Delegation delegation = service.delegation();
             boolean retired = delegation != null && delegation.getMaxVersion() < existing.publisher.getVersionFloor();
-            return findDowngrade(existing.row, row, policy)
+            return findDowngrade(existing.row, createRow(existing.row), policy)
                     .or(() -> retired ? Optional.of(KEY_RETIRED) : Optional.empty());
         }
 
         /** An unverified clock proves no rejection, but a probable one must not replace a working registration. */
         private Optional<Failure> findUnverifiedRejection() {
             return Optional.ofNullable(RecordValidator.findPublishRejection(
-                            parameters, row.service(), row.record(), clock.getWallTimeMillis()))
+                            parameters, service, record, clock.getWallTimeMillis()))
                     .map(reason -> new Failure.Unavailable(
                             "the registration is unchanged, because this router's unverified clock shows that "
                                     + reason.getDescription()));
@@ -305,11 +354,11 @@ public final class ServiceRegistry {
                 Registration registration, RegistrationStore.@Nullable Row previous, Failure rejection) {
             boolean reversible = registration.lastCall == this
                     && registrations.get(address) == registration
-                    && clock.getMonotonicMillis() - startMillis < timeoutMillis;
+                    && clock.getMonotonicMillis() - startMillis < CHANGE_TIMEOUT_MILLIS;
             if (reversible && previous == null) {
                 registrations.remove(address);
                 registration.publisher.close();
-                store.delete(row.service(), change.addWrite());
+                store.delete(service, change.addWrite());
                 return rejection;
             }
             if (reversible && previous != null && hasSameKey(previous) && rejection.equals(KEY_RETIRED)) {
@@ -329,6 +378,12 @@ public final class ServiceRegistry {
         private Optional<PublishResult> lastResult = Optional.empty();
         private long resultCount;
 
+        /** Whether this host has saved a record since it last found another host's. */
+        private boolean isActive;
+
+        /** Whether the core's publisher has been given {@code row}. */
+        private boolean isRowHosted;
+
         Registration(RegistrationStore.Row row) {
             this.row = row;
             this.publisher = publisherFactory.apply(row.service(), this);
@@ -343,12 +398,22 @@ public final class ServiceRegistry {
                         }
                     })
                     .accept(result);
+            isActive = result instanceof Failure ? isActive : result instanceof PublishResult.Saved;
+            if (row.pendingWidening().isPresent()
+                    && isRowHosted
+                    && registrations.get(row.service().address()) == this
+                    && !publisher.hasPendingWidening()) {
+                row = new RegistrationStore.Row(row.service(), row.record(), row.role());
+                store.put(row, Storage.WriteCallback.NONE);
+            }
         }
 
         void publishRecord(RegistrationStore.Row newRow, ReaderPolicy policy, Consumer<PublishResult> callback) {
             row = newRow;
             registrations.put(row.service().address(), this);
-            publisher.keepAlive(row.record(), row.role(), policy, callback);
+            isRowHosted = false;
+            publisher.keepAlive(row.record(), row.role(), policy, row.pendingWidening(), callback);
+            isRowHosted = true;
         }
 
         RegisteredService toSnapshot() {

@@ -10,7 +10,7 @@ import net.redwater.netdb.core.runtime.Storage;
 import org.junit.jupiter.api.Test;
 
 class DurabilityGateTest {
-    private static final PublishResult SAVED = new PublishResult.Saved(true, 1, Instant.EPOCH);
+    private static final PublishResult SAVED = new PublishResult.Saved(true, 1, Instant.EPOCH, Instant.EPOCH);
 
     private final List<Runnable> timers = new ArrayList<>();
     private final List<Storage.WriteCallback> flushCallbacks = new ArrayList<>();

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
@@ -165,6 +167,101 @@ class ServiceRegistryTest {
     }
 
     @Test
+    void shortTimeoutDoesNotSkipTheValidationOfAKey() {
+        assertSaved(registerService(master, 1));
+        withdrawOnOtherHost();
+
+        registerWithShortTimeout(host, delegated, createRecord(2), ReaderPolicy.KEEP_RESTRICTION);
+
+        assertSaved(registerService(master, 3));
+        assertRegistered(master, 3);
+    }
+
+    @Test
+    void rejectedFirstRegistrationIsNotKeptAfterAShortTimeout() {
+        withdrawOnOtherHost();
+
+        registerWithShortTimeout(host, delegated, createRecord(1), ReaderPolicy.KEEP_RESTRICTION);
+
+        LoopbackNetwork.waitUntil(
+                "the registration is removed",
+                () -> host.getServices().list().join().isEmpty());
+    }
+
+    @Test
+    void unsavedWideningIsSavedAfterARestart() throws Exception {
+        ServiceRecord privateRecord = createRecord(1).withAuthorizedClients(List.of());
+        assertSaved(host.publishOnce(master, privateRecord).join());
+        host.close();
+        Path offlineDirectory = directory.resolve(hostName + "-offline");
+        try (LoopbackNetwork stoppedNetwork = new LoopbackNetwork(offlineDirectory)) {
+            stoppedNetwork.getFounders().forEach(Router::close);
+            try (Router offlineHost = stoppedNetwork.startRouter(hostName)) {
+                registerWithShortTimeout(offlineHost, master, createRecord(2), ReaderPolicy.WIDEN);
+                assertThat(offlineHost.getServices().list().join()).hasSize(1);
+            }
+        }
+        DatabaseFiles.copyRows(offlineDirectory.resolve(hostName).resolve("state.db"), stateFile, "namespace = 1");
+
+        restartHost();
+        assertSaved(waitForLastResult());
+
+        // The permission has ended, and another host restricts the service again.
+        host.close();
+        assertSaved(
+                network.getFounders().get(0).publishOnce(master, privateRecord).join());
+        restartHost();
+        assertRejected(waitForLastResult(), RejectionReason.READERS_WIDENED);
+    }
+
+    @Test
+    void waitingStandbyDoesNotWithdrawTheRecordOfTheActiveHost() {
+        registerWaitingStandby();
+
+        assertThat(host.getServices().unregister(master.address()).join()).containsInstanceOf(Failure.Rejected.class);
+
+        assertRegistered(master, 2);
+        assertThat(registerService(master, 2)).isInstanceOf(PublishResult.Standby.class);
+    }
+
+    @Test
+    void standbyThatHasTakenOverWithdrawsItsRecord() {
+        assertSaved(host.getServices()
+                .register(master, createRecord(1), HostRole.STANDBY)
+                .join());
+
+        assertSaved(host.getServices().unregister(master.address()).join().orElseThrow());
+    }
+
+    @Test
+    void updateKeepsTheRoleUnlessItNamesOne() {
+        registerWaitingStandby();
+        assertSaved(network.getFounders()
+                .get(0)
+                .publishOnce(delegated, createRecord(1))
+                .join());
+
+        assertThat(registerService(delegated, 3)).isInstanceOf(PublishResult.Standby.class);
+
+        assertSaved(host.getServices()
+                .register(delegated, createRecord(4), HostRole.PRIMARY)
+                .join());
+    }
+
+    @Test
+    void lifetimeOfAnEntryPointOutlastsARestart() throws IOException {
+        ServiceRecord record = new ServiceRecord(
+                List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 1, EntryPoint.RECORD_EXPIRY, 40_000)), Map.of());
+        assertSaved(host.getServices().register(master, record).join());
+
+        restartHost();
+
+        assertThat(host.getServices().list().join())
+                .extracting(RegisteredService::record)
+                .containsExactly(record);
+    }
+
+    @Test
     void updateWithTheRegisteredButRetiredKeyChangesNothing() throws IOException {
         assertSaved(registerService(delegated, 1));
         withdrawOnOtherHost();
@@ -251,6 +348,38 @@ class ServiceRegistryTest {
 
     private PublishResult registerService(ServiceIdentity key, int tunnelId) {
         return host.getServices().register(key, createRecord(tunnelId)).join();
+    }
+
+    private static void registerWithShortTimeout(
+            Router router, ServiceIdentity key, ServiceRecord record, ReaderPolicy policy) {
+        assertThat(router.getServices()
+                        .register(key, record, HostRole.PRIMARY, policy, CallTimeout.parse("1ms"))
+                        .join())
+                .isInstanceOf(Failure.class);
+    }
+
+    private void registerWaitingStandby() {
+        assertSaved(network.getFounders()
+                .get(0)
+                .publishOnce(master, createRecord(1))
+                .join());
+        assertThat(host.getServices()
+                        .register(master, createRecord(2), HostRole.STANDBY)
+                        .join())
+                .isInstanceOf(PublishResult.Standby.class);
+    }
+
+    /** Returns the registration's first result that the network has not failed. */
+    private PublishResult waitForLastResult() {
+        Supplier<Optional<PublishResult>> lastResult = () -> host.getServices()
+                .list()
+                .join()
+                .get(0)
+                .lastResult()
+                .filter(result -> result instanceof PublishResult.Saved || result instanceof Failure.Rejected);
+        LoopbackNetwork.waitUntil(
+                "the registration is saved or rejected", () -> lastResult.get().isPresent());
+        return lastResult.get().orElseThrow();
     }
 
     private void withdrawOnOtherHost() {

@@ -19,6 +19,7 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.storage.DatabaseFiles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,7 +115,10 @@ class StateCorruptionTest {
                     PublishResult.Saved.class::isInstance);
         }
         network.startRouter("private").close();
-        copyRestrictions(directory.resolve("other/private/state.db"), directory.resolve("private/state.db"));
+        DatabaseFiles.copyRows(
+                directory.resolve("other/private/state.db"),
+                directory.resolve("private/state.db"),
+                "table_name = 'RESTRICTIONS'");
         flipBit("private", "table_name = 'RESTRICTIONS' AND length(key) = 32", "value", 0);
 
         try (Router router = network.startRouter("private")) {
@@ -123,14 +127,6 @@ class StateCorruptionTest {
                         assertThat(result).as("publish without the list").isNotInstanceOf(PublishResult.Saved.class);
                         return result instanceof Failure.Rejected;
                     });
-        }
-    }
-
-    private static void copyRestrictions(Path source, Path target) throws SQLException {
-        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + target);
-                Statement statement = connection.createStatement()) {
-            statement.execute("ATTACH '" + source + "' AS source");
-            statement.execute("INSERT INTO entries SELECT * FROM source.entries WHERE table_name = 'RESTRICTIONS'");
         }
     }
 

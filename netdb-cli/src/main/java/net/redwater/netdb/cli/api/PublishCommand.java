@@ -37,7 +37,7 @@ public final class PublishCommand implements Callable<Integer> {
         if (record.isStandby() && !keepAlive) {
             throw new IllegalArgumentException("--standby needs --keep-alive, or 'netdb service register'");
         }
-        ObjectNode request = record.toRequest();
+        ObjectNode request = record.toRequest(keepAlive);
         if (!keepAlive) {
             return ResultPrinter.reportResult(
                     output, dataDirectory.createApiClient().publishRecord(request, timeout.getTimeout()));

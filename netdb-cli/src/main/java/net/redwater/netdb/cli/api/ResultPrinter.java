@@ -56,7 +56,10 @@ public final class ResultPrinter {
             lines.add("entry point " + entryPoint.path("gateway").asText() + ":" + entryPoint.path("tunnel_id")
                     + (expiry.isNull() || expiry.equals(record.path("expires_at"))
                             ? ""
-                            : ", expires " + expiry.asText()));
+                            : ", expires " + expiry.asText())
+                    + (entryPoint.has("expires_in")
+                            ? ", expires " + entryPoint.path("expires_in").asText() + " after each publish"
+                            : ""));
         }
         JsonNode clients = record.path("authorized_clients");
         clients.forEach(client -> lines.add("authorized client " + client.asText()));

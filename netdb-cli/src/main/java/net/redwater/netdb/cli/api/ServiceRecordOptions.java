@@ -32,7 +32,7 @@ public final class ServiceRecordOptions {
             arity = "1..*",
             paramLabel = "ROUTER_KEY:TUNNEL_ID[@EXPIRY]",
             description =
-                    "A gateway router and a tunnel ID from 0 to 4294967295. At most 16. EXPIRY is a duration from now such as 10m, or a time such as 2027-01-31T12:00:00Z. Default: the record's.")
+                    "A gateway router and a tunnel ID from 0 to 4294967295. At most 16. EXPIRY is a duration from each publish such as 10m, or a time such as 2027-01-31T12:00:00Z. Default: the record's.")
     private List<EntryPoint> entryPoints;
 
     @Option(
@@ -56,8 +56,10 @@ public final class ServiceRecordOptions {
 
     @Option(
             names = "--standby",
-            description = "Publish only if no other host's record is live, or when it is about to lapse.")
-    private boolean standby;
+            negatable = true,
+            description =
+                    "Publish only if no other host's record is live, or when it is about to lapse. Default: a registered service's role.")
+    private @Nullable Boolean standby;
 
     public static EntryPoint parseEntryPoint(String text) {
         Matcher matcher = ENTRY_POINT_SYNTAX.matcher(text.strip());
@@ -65,17 +67,24 @@ public final class ServiceRecordOptions {
             throw new IllegalArgumentException(
                     "expected ROUTER_KEY:TUNNEL_ID with a decimal tunnel ID, got \"" + text + "\"");
         }
-        return new EntryPoint(
-                RecordKey.parse(matcher.group(1)),
-                Long.parseLong(matcher.group(2)),
-                matcher.group(3) == null ? EntryPoint.RECORD_EXPIRY : parseExpiryMillis(matcher.group(3)));
+        RecordKey gateway = RecordKey.parse(matcher.group(1));
+        long tunnelId = Long.parseLong(matcher.group(2));
+        return matcher.group(3) == null
+                ? new EntryPoint(gateway, tunnelId, EntryPoint.RECORD_EXPIRY)
+                : parseExpiry(gateway, tunnelId, matcher.group(3));
     }
 
-    private static long parseExpiryMillis(String text) {
+    private static EntryPoint parseExpiry(RecordKey gateway, long tunnelId, String text) {
         try {
-            return text.contains(":")
-                    ? Instant.parse(text).toEpochMilli()
-                    : System.currentTimeMillis() + Durations.parseMillis(text);
+            if (text.contains(":")) {
+                return new EntryPoint(gateway, tunnelId, Instant.parse(text).toEpochMilli());
+            }
+            long lifetimeMillis = Durations.parseMillis(text);
+            return new EntryPoint(
+                    gateway,
+                    tunnelId,
+                    lifetimeMillis == 0 ? System.currentTimeMillis() : EntryPoint.RECORD_EXPIRY,
+                    lifetimeMillis);
         } catch (DateTimeParseException | ArithmeticException exception) {
             throw new IllegalArgumentException(
                     "expiry is \"" + text
@@ -92,7 +101,9 @@ public final class ServiceRecordOptions {
             ObjectNode entry = entries.addObject()
                     .put("gateway", entryPoint.gateway().toString())
                     .put("tunnel_id", entryPoint.tunnelId());
-            if (entryPoint.expiresAtMillis() != EntryPoint.RECORD_EXPIRY) {
+            if (entryPoint.hasLifetime()) {
+                entry.put("expires_in", Durations.formatMillis(entryPoint.lifetimeMillis()));
+            } else if (entryPoint.expiresAtMillis() != EntryPoint.RECORD_EXPIRY) {
                 entry.put(
                         "expires_at",
                         Instant.ofEpochMilli(entryPoint.expiresAtMillis()).toString());
@@ -106,15 +117,19 @@ public final class ServiceRecordOptions {
         return request;
     }
 
-    ObjectNode toRequest() throws IOException {
+    /** Unless the record {@code isRepublished}, its durations become times, which the result then lists. */
+    ObjectNode toRequest(boolean isRepublished) throws IOException {
         ServiceRecord record = new ServiceRecord(
                 entryPoints,
                 OptionTexts.parseOptions("--option", optionTexts),
                 clientsFile == null ? null : ClientKeyFile.readPublicKeys(clientsFile));
-        return createRequest(key.getKeyFile(), record).put("standby", standby).put("widen_readers", widenReaders);
+        ObjectNode request = createRequest(
+                        key.getKeyFile(), isRepublished ? record : record.resolveLifetimes(System.currentTimeMillis()))
+                .put("widen_readers", widenReaders);
+        return standby == null ? request : request.put("standby", standby);
     }
 
     boolean isStandby() {
-        return standby;
+        return Boolean.TRUE.equals(standby);
     }
 }

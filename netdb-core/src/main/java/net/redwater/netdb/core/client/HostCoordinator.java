@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.client;
 
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +27,7 @@ final class HostCoordinator implements PublicationListener {
      */
     private static final double MIN_TAKEOVER_FRACTION = 0.06;
 
-    private static final double MAX_TAKEOVER_FRACTION = 0.07;
+    static final double MAX_TAKEOVER_FRACTION = 0.07;
     private static final long MIN_TAKEOVER_MILLIS = 2000;
 
     /** A standby's checks for a record that is gone early are this fraction of the lifetime apart, or up to twice that. */
@@ -83,6 +84,12 @@ final class HostCoordinator implements PublicationListener {
 
     private long reportedVersion;
     private ReaderPolicy policy;
+
+    /** The wall time of the call that permitted a widening. It counts only while {@code policy} is {@link ReaderPolicy#WIDEN}. */
+    private long wideningMillis;
+
+    private boolean isWideningInherited;
+
     private boolean blockedByRestriction;
     private boolean stopped;
 
@@ -117,6 +124,7 @@ final class HostCoordinator implements PublicationListener {
         probe = parts.host().probe();
         publishAction = parts.publishAction();
         this.policy = policy;
+        wideningMillis = context.environment().clock().getWallTimeMillis();
         this.role = role;
         this.record = record;
         this.listener = listener;
@@ -128,6 +136,9 @@ final class HostCoordinator implements PublicationListener {
     /** Replaces {@code previous} and continues its schedule, so that frequent updates of the record postpone no check and no takeover. */
     void start(@Nullable HostCoordinator previous) {
         if (previous != null) {
+            if (policy != ReaderPolicy.WIDEN && !record.hasReaderOutside(previous.record)) {
+                previous.findPendingWidening().ifPresent(this::continueWidening);
+            }
             replaceCoordinator(previous);
             takeoverMillis = previous.takeoverMillis;
             active = previous.active;
@@ -184,6 +195,18 @@ final class HostCoordinator implements PublicationListener {
         }
     }
 
+    /** Takes over the unused permission of a call at {@code callWallMillis}, whose record had all readers of this one. */
+    void continueWidening(long callWallMillis) {
+        policy = ReaderPolicy.WIDEN;
+        wideningMillis = callWallMillis;
+        isWideningInherited = true;
+    }
+
+    /** Returns the wall time of the call whose permission to widen the readers has not ended. */
+    OptionalLong findPendingWidening() {
+        return policy == ReaderPolicy.WIDEN && !stopped ? OptionalLong.of(wideningMillis) : OptionalLong.empty();
+    }
+
     boolean isBlockedByRestriction() {
         return blockedByRestriction && !stopped;
     }
@@ -201,7 +224,11 @@ final class HostCoordinator implements PublicationListener {
             while (!replaced.isEmpty() && replaced.element().sequenceNumber < sequenceNumber) {
                 replaced.remove().endWithResult(result);
             }
-            latestCoordinator.get().readersKnownUntilMillis = getWallTimeMillis() + lifetimeMillis;
+            HostCoordinator latest = latestCoordinator.get();
+            latest.readersKnownUntilMillis = getWallTimeMillis() + lifetimeMillis;
+            if (policy == ReaderPolicy.WIDEN && latest.isWideningInherited && latest.wideningMillis == wideningMillis) {
+                latest.policy = ReaderPolicy.KEEP_RESTRICTION;
+            }
             active = true;
             policy = ReaderPolicy.KEEP_RESTRICTION;
             blockedByRestriction = false;
@@ -264,7 +291,7 @@ final class HostCoordinator implements PublicationListener {
         if (waiting && !stopped) {
             pendingPublishes.cancel();
         }
-        if (waiting) {
+        if (waiting || isWideningRevokedBy(version)) {
             // By the takeover, the permission could readmit a client that was removed after it was given.
             policy = ReaderPolicy.KEEP_RESTRICTION;
         }
@@ -313,14 +340,37 @@ final class HostCoordinator implements PublicationListener {
         scheduleCheck(Math.min(backoff.generateDelayMillis(), takeoverMillis - getWallTimeMillis()));
     }
 
-    /** A standby's conditional version could exceed that of a live primary, so that no replica would show that record. */
+    /** Returns whether another host has excluded one of the readers since the call that permitted the widening has ended. */
+    private boolean isWideningRevokedBy(RecordProbe.Version version) {
+        SignedRecord shownRecord = version.record();
+        return policy == ReaderPolicy.WIDEN
+                && shownRecord != null
+                && !history.isOwnStamp(version.stamp())
+                && signer.isDatedAfter(shownRecord, getWideningCallEndMillis())
+                && readers.isRecordWidenedBy(shownRecord, record.authorizedClients());
+    }
+
+    private long getWideningCallEndMillis() {
+        return wideningMillis + OperationGuard.CALL_TIMEOUT_MILLIS;
+    }
+
+    /**
+     * A standby's conditional version could exceed that of a live primary, so that no replica would show that record. So could a
+     * widening that is retried after its call.
+     */
     boolean isReadRequired() {
-        return role == HostRole.STANDBY;
+        return role == HostRole.STANDBY
+                || (policy == ReaderPolicy.WIDEN && getWallTimeMillis() > getWideningCallEndMillis());
     }
 
     /** Returns whether a publish may supersede {@code version}. If a standby's may not, that counts as one of its checks. */
     boolean admitPublish(RecordProbe.Version version) {
         republisher.handleLiveRecord(version.lapseAtMillis(), version.lifetimeMillis());
+        if (isWideningRevokedBy(version)) {
+            policy = ReaderPolicy.KEEP_RESTRICTION;
+            handleResult(READERS_WIDENED);
+            return false;
+        }
         if (role == HostRole.PRIMARY) {
             handlePublishCheck(version);
             return true;
@@ -378,10 +428,17 @@ final class HostCoordinator implements PublicationListener {
         }
         latest.takeoverMillis = Long.MAX_VALUE;
         latest.reportedVersion = 0;
+        boolean wasRunning = republisher.isRunning();
         republisher.start(
                 () -> latest.record,
                 (body, callback) -> publishAction.publishRecord(latest.record, latest.policy, callback),
                 latest);
+        if (!wasRunning) {
+            // The publishes may fail without any lookup, and the live record may be another host's or an earlier
+            // process's.
+            RecordProbe.Version version = probe.findKnownVersion(signer.getLastVersion());
+            republisher.handleLiveRecord(version.lapseAtMillis(), version.lifetimeMillis());
+        }
     }
 
     private void reportMissingResult() {

@@ -3,11 +3,13 @@ package net.redwater.netdb.core.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -206,8 +208,20 @@ final class Publish implements PublishOperation.Draft {
     }
 
     @Override
-    public boolean mayBeRefused() {
-        return lookupFailed && body != null;
+    public OptionalLong findCheckedTimeMillis(SignedRecord record) {
+        if (!checked || body == null) {
+            return OptionalLong.empty();
+        }
+        // A record that the lookup has missed is dated at most the margin earlier, and is stored for a lifetime and a
+        // skew.
+        NetworkParameters parameters = context.network().parameters();
+        return OptionalLong.of(
+                lookupFailed
+                        ? context.environment().clock().getWallTimeMillis()
+                        : record.getHeader().publishTimeMillis()
+                                - signer.getMarginMillis()
+                                + parameters.serviceLifetimeMillis()
+                                + parameters.maxClockSkewMillis());
     }
 
     @Override
@@ -333,7 +347,8 @@ final class Publish implements PublishOperation.Draft {
             encodedBody = BodyCodec.encode(
                     context.environment(),
                     parts.owner(),
-                    Objects.requireNonNull(body.findLivePart(startMillis)),
+                    Objects.requireNonNull(body.findLivePart(startMillis))
+                            .resolveLifetimes(signer.getPublishTimeMillis()),
                     !marginPending);
         }
     }

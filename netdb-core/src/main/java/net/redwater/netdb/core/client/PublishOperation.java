@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.RecordHeader;
@@ -24,8 +25,8 @@ final class PublishOperation implements StoreOperation.Listener {
         /** Returns whether, once it is saved, {@code laterRecord}, which another host has published since, may replace it. */
         boolean mayYieldToLaterRecord(SignedRecord laterRecord);
 
-        /** Returns whether it was signed without knowledge of the current record, which may turn out to forbid it. */
-        boolean mayBeRefused();
+        /** Returns a wall time whose epoch has any unseen record that forbids {@code record}. Later epochs may lack it. Empty if none can. */
+        OptionalLong findCheckedTimeMillis(SignedRecord record);
 
         /** Signs it above the record that was last passed to {@link #findConflict}. */
         SignedRecord signRecord();
@@ -45,7 +46,7 @@ final class PublishOperation implements StoreOperation.Listener {
     private SignedRecord record;
     private List<StoreOperation> stores = List.of();
 
-    /** The stores of later epochs, whose replicas may lack the record that forbids this one, until the current epoch has accepted it. */
+    /** The stores of later epochs, whose replicas may lack the record that forbids this one, until the preceding epoch has accepted it. */
     private List<StoreOperation> deferredStores = List.of();
 
     private final List<OperationResult> results = new ArrayList<>();
@@ -76,14 +77,12 @@ final class PublishOperation implements StoreOperation.Listener {
         stores = routingKeys.stream()
                 .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, this))
                 .toList();
-        int currentIndex = draft.mayBeRefused()
-                ? routingKeys.indexOf(context.network()
-                        .getRoutingKeyAt(
-                                crypto,
-                                record.getKey(),
-                                context.environment().clock().getWallTimeMillis()))
-                : -1;
-        deferredStores = currentIndex < 0 ? List.of() : stores.subList(currentIndex + 1, stores.size());
+        OptionalLong checkedTimeMillis = draft.findCheckedTimeMillis(record);
+        int checkedIndex = checkedTimeMillis.isEmpty()
+                ? -1
+                : routingKeys.indexOf(
+                        context.network().getRoutingKeyAt(crypto, record.getKey(), checkedTimeMillis.getAsLong()));
+        deferredStores = checkedIndex < 0 ? List.of() : stores.subList(checkedIndex + 1, stores.size());
         getStartedStores().forEach(store -> store.start(deadlineMillis));
         // Cancelled last, so that the demand for the service's tunnels is never interrupted.
         previousStores.forEach(StoreOperation::cancel);

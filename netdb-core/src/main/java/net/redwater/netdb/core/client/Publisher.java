@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -122,8 +123,21 @@ public final class Publisher {
                 bodySupplier, (body, callback) -> startUncheckedCall(body, new PublishObserver(callback)), listener);
     }
 
-    /** Like {@link #keepAlive}, for a service that other hosts may publish too. {@code listener} learns of their records. */
+    /**
+     * Like {@link #keepAlive}, for a service that other hosts may publish too. {@code listener} learns of their records. An update that adds no
+     * reader inherits an unused permission to widen the readers.
+     */
     public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
+        hostService(record, role, policy, OptionalLong.empty(), listener);
+    }
+
+    /** {@code pendingWidening} continues what {@link #findPendingWidening} gave in an earlier process, or for another key. */
+    public void hostService(
+            ServiceRecord record,
+            HostRole role,
+            ReaderPolicy policy,
+            OptionalLong pendingWidening,
+            PublicationListener listener) {
         backoff.reset();
         Publish.Host current = Objects.requireNonNull(host);
         HostCoordinator previous = coordinator;
@@ -141,7 +155,20 @@ public final class Publisher {
                 record,
                 policy,
                 listener);
+        if (policy != ReaderPolicy.WIDEN) {
+            pendingWidening.ifPresent(coordinator::continueWidening);
+        }
         coordinator.start(previous);
+    }
+
+    /** Returns the wall time of the call that permitted the hosted record to widen the readers, until that permission ends. */
+    public OptionalLong findPendingWidening() {
+        return coordinator == null ? OptionalLong.empty() : coordinator.findPendingWidening();
+    }
+
+    /** Returns whether the hosted record is not live, and its last publish was busy or unavailable. */
+    public boolean hasLapsed() {
+        return republisher.hasLapsed();
     }
 
     /** States that the last version that this key signed on this router had the readers of {@code record}. */

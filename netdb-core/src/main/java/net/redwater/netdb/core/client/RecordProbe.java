@@ -80,6 +80,19 @@ final class RecordProbe {
         return lastReadRecord == null ? null : describeRecord(lastReadRecord);
     }
 
+    /** Returns the newest of {@code signedVersion} and the versions that lookups have read, also before a restart. */
+    Version findKnownVersion(VersionMemory.SeenVersion signedVersion) {
+        VersionMemory.SeenVersion seen = versionSlot.getHighestVersion();
+        VersionMemory.SeenVersion newest = signedVersion.stamp().isNewerThan(seen.stamp()) ? signedVersion : seen;
+        return lastReadRecord != null && lastReadRecord.getStamp().equals(newest.stamp())
+                ? describeRecord(lastReadRecord)
+                : new Version(
+                        newest.stamp(),
+                        Math.max(0, newest.liveUntilMillis()),
+                        context.network().parameters().serviceLifetimeMillis(),
+                        null);
+    }
+
     /** Returns the version of an authentic {@code record}. */
     Version describeRecord(SignedRecord record) {
         if (record.isWithdrawal()) {

@@ -136,7 +136,7 @@ final class RecordSigner {
      * A renewal whose lookup misses a save is signed at most two timeouts after that record, by another clock. The lifetime bounds
      * the margin, so that the clock has passed a version when the network deletes it.
      */
-    private long getMarginMillis() {
+    long getMarginMillis() {
         return Math.min(
                 2 * (AttemptScheduler.OPERATION_TIMEOUT_MILLIS + parameters.maxClockSkewMillis()),
                 parameters.serviceLifetimeMillis());
@@ -159,6 +159,16 @@ final class RecordSigner {
     /** Returns the stamp that this key has last signed on this router, also before a restart. */
     VersionStamp getLastStamp() {
         return versionSlot.getHighestVersion().stamp();
+    }
+
+    /** Returns the version of {@link #getLastStamp}. */
+    VersionMemory.SeenVersion getLastVersion() {
+        return versionSlot.getHighestVersion();
+    }
+
+    /** Returns whether {@code record} is dated later than this key would have dated it at {@code wallTimeMillis}. */
+    boolean isDatedAfter(SignedRecord record, long wallTimeMillis) {
+        return record.getHeader().publishTimeMillis() > wallTimeMillis + clockOffsetMillis;
     }
 
     /** Returns whether {@code version} precedes all of this key's, like those of an older delegation. */
@@ -223,7 +233,7 @@ final class RecordSigner {
         return delegation == null ? timeMillis : delegation.getClockVersion(timeMillis);
     }
 
-    private long getPublishTimeMillis() {
+    long getPublishTimeMillis() {
         return environment.clock().getPublishTimeMillis() + clockOffsetMillis;
     }
 

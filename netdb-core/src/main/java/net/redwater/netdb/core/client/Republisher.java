@@ -22,6 +22,7 @@ final class Republisher {
     private static final double MAX_INTERVAL_FRACTION = 1 / 1.1;
 
     private static final double MIN_INTERVAL_FRACTION = 0.9 * MAX_INTERVAL_FRACTION;
+    private static final long MIN_INTERVAL_MILLIS = 1000;
     private static final double WARNING_FRACTION = 0.95;
 
     /** While the saved record is live, a retry waits for at most this fraction of its remaining lifetime. */
@@ -52,7 +53,12 @@ final class Republisher {
     private Cancellable publishTimer = Cancellable.NONE;
     private Cancellable checkTimer = Cancellable.NONE;
     private Cancellable warningTimer = Cancellable.NONE;
-    private boolean hasScheduledWarning;
+    private boolean hasSaved;
+
+    /** The wall time of the lapse that the last scheduled warning is for. */
+    private long warningExpiryMillis;
+
+    private boolean isFailing;
 
     private record Publication(
             Supplier<RecordBody> bodySupplier,
@@ -82,13 +88,26 @@ final class Republisher {
         publishTimer.cancel();
         checkTimer.cancel();
         warningTimer.cancel();
-        hasScheduledWarning = false;
+        hasSaved = false;
+        isFailing = false;
+        warningExpiryMillis = 0;
     }
 
-    /** Warns before the lapse of a record that a lookup has found, unless this publication has a record of its own to warn of. */
+    /** A rejection does not count, since it is no fault of the network. */
+    boolean hasLapsed() {
+        return isFailing && context.getMonotonicMillis() >= lapseAtMillis;
+    }
+
+    /** Warns before the lapse of a record that another host or process has saved, unless this publication has a record of its own to warn of. */
     void handleLiveRecord(long expiresAtMillis, long lifetimeMillis) {
         long remainingMillis = expiresAtMillis - context.environment().clock().getWallTimeMillis();
-        if (isRunning() && !hasScheduledWarning && remainingMillis > 0) {
+        if (!isRunning() || hasSaved || expiresAtMillis == warningExpiryMillis) {
+            return;
+        }
+        if (remainingMillis <= 0) {
+            lapseAtMillis = Long.MIN_VALUE;
+            warningTimer.cancel();
+        } else {
             scheduleWarning(
                     context.getMonotonicMillis() + remainingMillis - lifetimeMillis, lifetimeMillis, expiresAtMillis);
         }
@@ -106,8 +125,13 @@ final class Republisher {
             if (isRunning() && record != null) {
                 // In a stream of updates, every save may be that of a replaced publication.
                 RecordHeader header = record.getHeader();
-                scheduleWarning(
-                        startMillis, header.expiresAtMillis() - header.publishTimeMillis(), header.expiresAtMillis());
+                long lifetimeMillis = Math.min(
+                        header.expiresAtMillis() - header.publishTimeMillis(), body.getShortestLifetimeMillis());
+                scheduleWarning(startMillis, lifetimeMillis, header.publishTimeMillis() + lifetimeMillis);
+                hasSaved = true;
+            }
+            if (isRunning() && !result.equals(Publish.CANCELLED)) {
+                isFailing = record == null && !(result instanceof OperationResult.Rejected);
             }
             if (current == publication && record != null) {
                 handleSave(record, body, startMillis);
@@ -132,16 +156,26 @@ final class Republisher {
                 && header.expiresAtMillis() == delegation.getExpiresAtMillis()
                 && lifetimeMillis - intervalMillis < CHECK_INTERVAL_MILLIS;
         schedulePublish(startMillis + (isLastRecord ? lifetimeMillis + CHECK_INTERVAL_MILLIS : intervalMillis));
+        long entryLifetimeMillis = body.getShortestLifetimeMillis();
+        if (entryLifetimeMillis < lifetimeMillis) {
+            // Before a standby would take over.
+            double usableMillis = Math.max(
+                    entryLifetimeMillis / 2.0,
+                    entryLifetimeMillis
+                            - HostCoordinator.MAX_TAKEOVER_FRACTION
+                                    * context.network().parameters().serviceLifetimeMillis());
+            schedulePublish(startMillis + Math.max(MIN_INTERVAL_MILLIS, (long) (usableMillis * intervalFraction)));
+        }
         if (startMillis < gapEndMillis) {
             scheduleRepair(gapEndMillis);
         }
-        scheduleCheck(new SavedVersion(context, record, body), true);
+        scheduleCheck(new SavedVersion(context, record, body.resolveLifetimes(header.publishTimeMillis())), true);
     }
 
     /** {@code startMillis} is the monotonic time at which the record's lifetime began, and {@code expiresAtMillis} a wall time. */
     private void scheduleWarning(long startMillis, long lifetimeMillis, long expiresAtMillis) {
         lapseAtMillis = startMillis + lifetimeMillis;
-        hasScheduledWarning = true;
+        warningExpiryMillis = expiresAtMillis;
         warningTimer.cancel();
         warningTimer = context.schedule(
                 startMillis + (long) (lifetimeMillis * WARNING_FRACTION) - context.getMonotonicMillis(),

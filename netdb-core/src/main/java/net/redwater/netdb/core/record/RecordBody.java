@@ -11,4 +11,14 @@ public sealed interface RecordBody permits RouterRecord, ServiceRecord {
     default @Nullable RecordBody findLivePart(long wallTimeMillis) {
         return this;
     }
+
+    /** Returns this body with an expiry in place of each entry point's lifetime, for a publish at {@code wallTimeMillis}. */
+    default RecordBody resolveLifetimes(long wallTimeMillis) {
+        return this;
+    }
+
+    /** Returns the maximum long if no entry point has a lifetime. */
+    default long getShortestLifetimeMillis() {
+        return Long.MAX_VALUE;
+    }
 }

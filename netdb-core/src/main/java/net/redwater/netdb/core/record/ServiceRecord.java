@@ -110,6 +110,27 @@ public record ServiceRecord(
         return live.size() == entryPoints.size() ? this : new ServiceRecord(live, options, authorizedClients);
     }
 
+    @Override
+    public ServiceRecord resolveLifetimes(long wallTimeMillis) {
+        return getShortestLifetimeMillis() == Long.MAX_VALUE
+                ? this
+                : new ServiceRecord(
+                        entryPoints.stream()
+                                .map(entryPoint -> entryPoint.resolveLifetime(wallTimeMillis))
+                                .toList(),
+                        options,
+                        authorizedClients);
+    }
+
+    @Override
+    public long getShortestLifetimeMillis() {
+        return entryPoints.stream()
+                .filter(EntryPoint::hasLifetime)
+                .mapToLong(EntryPoint::lifetimeMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Returns the size of the signed record with this body. An option adds 4 bytes, its name and value; a delegation 104. */
     public int getSignedSize() {
         return getOverheadBytes(authorizedClients) + encode().length;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,27 @@ class RefusedPublishTest extends HostingTestBase {
 
         assertThat(host.publishOnce(createBody(2), policy)).isEqualTo(RETIRED);
 
+        fixture.advanceTime(fixture.rotationMillis + 1000 - fixture.getWallMillis());
+        assertThat(findTunnelId()).isEqualTo(NO_TUNNEL);
+    }
+
+    @Test
+    void recordOfAKeyThatIsRetiredAfterItsLookupIsNotFoundAfterTheRotation() {
+        long skewMillis = TestRecords.PARAMETERS.maxClockSkewMillis();
+        fixture.rotationMillis = fixture.getWallMillis() + LIFETIME_MILLIS + skewMillis / 4;
+        Host host = new Host(delegateKey());
+        host.router.host.setClockOffsetMillis(skewMillis / 2);
+        Host newHost = new Host(fixture.records.delegate(fixture.getWallMillis() + 1000, TestRecords.DAY_MILLIS));
+        newHost.router.host.setClockOffsetMillis(-skewMillis * 9 / 10);
+        host.dropRequests(RequestType.STORE);
+        host.startPublish(createBody(2));
+        fixture.advanceTime(1000);
+
+        assertSaved(newHost.publishOnce(createBody(3)));
+        host.deliverAllRequests();
+        fixture.advanceTime(10_000);
+
+        assertThat(host.results).containsExactly(RETIRED);
         fixture.advanceTime(fixture.rotationMillis + 1000 - fixture.getWallMillis());
         assertThat(findTunnelId()).isEqualTo(NO_TUNNEL);
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
@@ -21,12 +22,12 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
-import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.toml.Durations;
 
-/** The body of every request that publishes a service. */
-record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole role, ReaderPolicy policy) {
+/** The body of every request that publishes a service. {@code role} is empty if it has no {@code standby}. */
+record PublishRequest(ServiceIdentity identity, ServiceRecord record, Optional<HostRole> role, ReaderPolicy policy) {
 
     /** Parses {@code body}, or throws an {@link IllegalArgumentException} that names the field and omits the key. */
     static PublishRequest parse(byte[] body) {
@@ -50,7 +51,9 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole r
                         entryPoints,
                         options,
                         root.has("authorized_clients") ? parseClients(root.path("authorized_clients")) : null),
-                parseFlag(root, "standby") ? HostRole.STANDBY : HostRole.PRIMARY,
+                root.hasNonNull("standby")
+                        ? Optional.of(parseFlag(root, "standby") ? HostRole.STANDBY : HostRole.PRIMARY)
+                        : Optional.empty(),
                 parseFlag(root, "widen_readers") ? ReaderPolicy.WIDEN : ReaderPolicy.KEEP_RESTRICTION);
     }
 
@@ -61,10 +64,9 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole r
     }
 
     /** A saved result lists the entry points that had not expired at its publish time. */
-    ObjectNode encodeResult(PublishResult result, NetworkDefinition network) {
+    ObjectNode encodeResult(PublishResult result) {
         ServiceRecord published = result instanceof PublishResult.Saved saved
-                ? record.removeExpiredEntryPoints(
-                        saved.expiresAt().toEpochMilli() - network.parameters().serviceLifetimeMillis())
+                ? record.removeExpiredEntryPoints(saved.publishedAt().toEpochMilli())
                 : record;
         return ResultJson.encodePublish(result, identity.address(), published);
     }
@@ -89,7 +91,7 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole r
     }
 
     private static EntryPoint parseEntryPoint(JsonNode node, String name) {
-        requireObject(node, name, List.of("gateway", "tunnel_id", "expires_at"));
+        requireObject(node, name, List.of("gateway", "tunnel_id", "expires_at", "expires_in"));
         try {
             JsonNode tunnelId = requireType(node.path("tunnel_id"), "tunnel_id", JsonNodeType.NUMBER);
             if (!tunnelId.isIntegralNumber() || !tunnelId.canConvertToLong()) {
@@ -101,10 +103,19 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, HostRole r
                     tunnelId.longValue(),
                     node.hasNonNull("expires_at")
                             ? parseExpiryMillis(node.path("expires_at"))
-                            : EntryPoint.RECORD_EXPIRY);
+                            : EntryPoint.RECORD_EXPIRY,
+                    node.hasNonNull("expires_in") ? parseLifetimeMillis(node.path("expires_in")) : 0);
         } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException(name + ": " + exception.getMessage(), exception);
         }
+    }
+
+    private static long parseLifetimeMillis(JsonNode node) {
+        long lifetimeMillis = Durations.parseMillis(requireText(node, "expires_in"));
+        if (lifetimeMillis == 0) {
+            throw new IllegalArgumentException("expires_in is " + node + ", expected a positive duration");
+        }
+        return lifetimeMillis;
     }
 
     private static long parseExpiryMillis(JsonNode node) {

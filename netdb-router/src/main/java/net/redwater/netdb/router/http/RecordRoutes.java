@@ -53,12 +53,12 @@ record RecordRoutes(Router router, NamedClients clients) {
 
     private CompletableFuture<ApiResponse> publishRecord(ApiRequest request) {
         PublishRequest publish = PublishRequest.parse(request.body());
-        if (publish.role() == HostRole.STANDBY) {
+        if (publish.role().orElse(HostRole.PRIMARY) == HostRole.STANDBY) {
             throw new IllegalArgumentException(
                     "standby is true, but only /v1/services and /v1/publications keep watching the record");
         }
         return router.publishOnce(publish.identity(), publish.record(), publish.policy(), request.parseTimeout())
-                .thenApply(result -> publish.encodeResult(result, router.getNetwork()))
+                .thenApply(publish::encodeResult)
                 .thenApply(ResultJson::toResponse);
     }
 

@@ -19,6 +19,7 @@ import net.redwater.netdb.router.LookupResult;
 import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.SampleResult;
 import net.redwater.netdb.router.SampledRouter;
+import net.redwater.netdb.router.toml.Durations;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of lookup and publish results. Every result has the same five basic fields, whatever its status. */
@@ -120,11 +121,14 @@ final class ResultJson {
             Instant expiry = entryPoint.expiresAtMillis() == EntryPoint.RECORD_EXPIRY
                     ? recordExpiry
                     : Instant.ofEpochMilli(entryPoint.expiresAtMillis());
-            entryPoints
+            ObjectNode entry = entryPoints
                     .addObject()
                     .put("gateway", entryPoint.gateway().toString())
                     .put("tunnel_id", entryPoint.tunnelId())
-                    .put("expires_at", expiry == null ? null : formatTime(expiry));
+                    .put("expires_at", expiry == null || entryPoint.hasLifetime() ? null : formatTime(expiry));
+            if (entryPoint.hasLifetime()) {
+                entry.put("expires_in", Durations.formatMillis(entryPoint.lifetimeMillis()));
+            }
         }
         record.options().forEach(json.putObject("options")::put);
         if (record.authorizedClients() != null) {

@@ -15,6 +15,7 @@ import net.redwater.netdb.router.PublicationObserver;
 import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.RegisteredService;
 import net.redwater.netdb.router.Router;
+import net.redwater.netdb.router.ServiceRegistry;
 
 /** Continuous publishing: of a registered service until it is withdrawn, of a publication until its client disconnects. */
 record ServiceRoutes(Router router) {
@@ -28,10 +29,12 @@ record ServiceRoutes(Router router) {
 
     private CompletableFuture<ApiResponse> registerService(ApiRequest request) {
         PublishRequest publish = PublishRequest.parse(request.body());
-        return router.getServices()
-                .register(
-                        publish.identity(), publish.record(), publish.role(), publish.policy(), request.parseTimeout())
-                .thenApply(result -> publish.encodeResult(result, router.getNetwork()))
+        CallTimeout timeout = request.parseTimeout();
+        ServiceRegistry services = router.getServices();
+        return publish.role()
+                .map(role -> services.register(publish.identity(), publish.record(), role, publish.policy(), timeout))
+                .orElseGet(() -> services.register(publish.identity(), publish.record(), publish.policy(), timeout))
+                .thenApply(publish::encodeResult)
                 .thenApply(ResultJson::toResponse);
     }
 
@@ -111,11 +114,15 @@ record ServiceRoutes(Router router) {
             PublicationObserver observer = new PublicationObserver() {
                 @Override
                 public void handleResult(PublishResult result) {
-                    subscriber.accept(publish.encodeResult(result, router.getNetwork()));
+                    subscriber.accept(publish.encodeResult(result));
                 }
             };
-            Publication publication =
-                    router.publish(publish.identity(), publish.record(), publish.role(), publish.policy(), observer);
+            Publication publication = router.publish(
+                    publish.identity(),
+                    publish.record(),
+                    publish.role().orElse(HostRole.PRIMARY),
+                    publish.policy(),
+                    observer);
             return publication::close;
         }));
     }

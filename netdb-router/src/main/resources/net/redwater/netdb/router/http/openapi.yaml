@@ -121,6 +121,7 @@ paths:
     delete:
       operationId: withdrawService
       summary: Unregister a service and publish its withdrawal. Once that is saved, lookups return NOT_FOUND.
+      description: On a standby that has not taken over, the withdrawal is REJECTED and changes nothing.
       parameters:
         - { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
         - name: withdraw
@@ -447,6 +448,9 @@ components:
           description: If absent or null, the entry point lasts as long as its record. Always set in a lookup's result.
           type: [string, "null"]
           format: date-time
+        expires_in:
+          description: In place of expires_at, a duration such as "40s" from each publish. The router republishes in time. Never in a lookup's result.
+          type: [string, "null"]
     EntryPoints: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/EntryPoint" } }
     ServiceKey: { type: string, description: The contents of the file that "netdb keygen" or "netdb delegate" wrote. }
     AuthorizedClients:
@@ -466,7 +470,9 @@ components:
           description: Permit this request to add authorized clients or to admit everyone. Otherwise that is REJECTED.
         standby:
           type: boolean
-          description: Publish only if no other host's record is live, or when it is about to lapse. Not for /v1/records.
+          description: >-
+            Publish only if no other host's record is live, or when it is about to lapse. Not for /v1/records.
+            If absent, a registered service keeps its role.
         entry_points: { $ref: "#/components/schemas/EntryPoints" }
         options: { $ref: "#/components/schemas/Options" }
     Result:

@@ -273,7 +273,8 @@ final class HttpApiServerTest {
             api.callOperation("lookupRecord", address, 400);
 
             hostApi.callOperation("registerService", createBody(2).put("widen_readers", "yes"), 400);
-            hostApi.callOperation("registerService", createBody(2).put("widen_readers", true), 200);
+            hostApi.callOperation(
+                    "registerService", createBody(2).put("widen_readers", true).put("standby", false), 200);
             api.callOperation("lookupRecord", address, 200);
         }
     }

@@ -14,7 +14,6 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.LoopbackNetwork;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.config.ServiceKeyFile;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 final class SavedEntryPointsTest {
     @Test
-    @KnownIssue(bug = "99", failure = "tunnel IDs of the SAVED result")
     void resultOmitsExpiredEntryPointNearTheEndOfADelegation(@TempDir Path directory) throws Exception {
         RecordKey gateway = new RecordKey(1, 2, 3, 4);
         ServiceRecord record = new ServiceRecord(

@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 
 /** Reads the raw bytes of an open database, as text with one character per byte. */
 public final class DatabaseFiles {
@@ -16,5 +20,14 @@ public final class DatabaseFiles {
 
     public static String toText(byte[] bytes) {
         return new String(bytes, StandardCharsets.ISO_8859_1);
+    }
+
+    /** Copies the rows that meet the SQL {@code condition}. No router may have either file open. */
+    public static void copyRows(Path source, Path target, String condition) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + target);
+                Statement statement = connection.createStatement()) {
+            statement.execute("ATTACH '" + source + "' AS source");
+            statement.execute("INSERT OR REPLACE INTO entries SELECT * FROM source.entries WHERE " + condition);
+        }
     }
 }

@@ -9,7 +9,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A host that cannot publish warns before its service's record expires, whichever process saved that record. */
@@ -29,7 +28,6 @@ class LapseWarningTest {
     }
 
     @Test
-    @KnownIssue(bug = "103", failure = "lapse warnings")
     void restartedPrimaryWarns() {
         assertSaved(host, service, record);
         host.start();
@@ -40,7 +38,6 @@ class LapseWarningTest {
     }
 
     @Test
-    @KnownIssue(bug = "103", failure = "lapse warnings")
     void standbyWarnsIfItsTakeoverFails() {
         assertSaved(network.getRouter(21), service, record);
         RecordedPublication publication = RecordedPublication.start(host, service, record, HostRole.STANDBY);
