@@ -7,6 +7,6 @@
 **Fix.** They end after 2 s in a poll of 5, which a poll of 15 then follows. There they end after 8 s, doubled with each failure, so that a slow link still gets a large roster. A size limit was not
 built, because a new router cannot know the size.
 
-**Test.** `HostileMembershipTest.liarsThatServeFalseRostersSlowlyExpireNoTable`. On real processes, 0 of 800 lookups fail.
+**Test.** `HostileMembershipTest.liarsThatServeFalseRostersSlowlyExpireNoTable`. The hostile mode `false_roster` has the behavior. On real processes, 0 of 800 lookups fail.
 
 **Cost.** A download that times out is repeated from its start.

@@ -36,6 +36,7 @@ final class DirectLookup {
 
     private final RoutingKey routingKey;
     private final ReadTally tally;
+    private final PulledReplicas pulledReplicas = new PulledReplicas();
 
     private int responseCount;
 
@@ -59,11 +60,12 @@ final class DirectLookup {
         // record. Lost attempts do not count, or a broken tunnel could take every turn of one kind.
         boolean seniorsOnly = responseCount % 2 == 0
                 && QuorumPolicy.getHonestQuorum(groups.senior()).isMet(tally::hasUnbackedClaim);
-        List<Contact> targets = (seniorsOnly ? groups.senior() : groups.getMembers())
+        List<Contact> missing = (seniorsOnly ? groups.senior() : groups.getMembers())
                 .stream()
                         .filter(member -> attempt.canReach(member) && !tally.isProvenFaulty(member))
                         .filter(member -> asksAll || !tally.isAnswerCounted(groups, member))
                         .toList();
+        List<Contact> targets = pulledReplicas.filterTargets(missing, attempt.tunnel(), tally::hasUnbackedClaim);
         List<Request.CompletionRule> rules = getState() == State.ALL_MISSING || asksAll
                 ? List.of()
                 : CompletionRules.create(
@@ -75,7 +77,9 @@ final class DirectLookup {
                 targets,
                 false,
                 rules,
-                needsSeveralCopies(attempt, groups, congested) ? Request.MAX_ATTACHMENTS : 1,
+                needsSeveralCopies(attempt, groups, congested)
+                        ? Request.MAX_ATTACHMENTS
+                        : pulledReplicas.getCopyCount(targets),
                 timeoutMillis);
     }
 
@@ -91,6 +95,7 @@ final class DirectLookup {
 
     void handleResponse(Attempt attempt, Response response) {
         tally.recordResponse(attempt, response);
+        pulledReplicas.recordResponse(attempt, response);
         responseCount++;
     }
 

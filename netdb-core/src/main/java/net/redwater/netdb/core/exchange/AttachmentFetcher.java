@@ -99,6 +99,15 @@ final class AttachmentFetcher {
         return false;
     }
 
+    /** Returns the mask of the targets that have offered an attachment and were asked for it. */
+    int getPulledMask() {
+        int mask = 0;
+        for (Download download : downloads) {
+            mask |= download.offered && download.pullCount > 0 ? download.query.getTargetBit() : 0;
+        }
+        return mask;
+    }
+
     void recordPullByQuery(Query query) {
         Download download = new Download(query);
         download.pullCount = 1;
@@ -158,8 +167,12 @@ final class AttachmentFetcher {
         int missingCount = getLimit() - fetchedCount;
         int pulledOfferCount = 0;
         boolean anyOffer = false;
+        boolean hasReadyOffer = hasReadyOffer();
         for (Download download : downloads) {
-            missingCount -= !download.fetched && download.isTimely(nowMillis) ? 1 : 0;
+            // A target chooses the delay that it announces, so its pull does not hold back that of an existing
+            // attachment.
+            boolean expected = download.isTimely(nowMillis) && !(download.announced && hasReadyOffer);
+            missingCount -= !download.fetched && expected ? 1 : 0;
             pulledOfferCount += download.offered && download.pullCount > 0 ? 1 : 0;
             anyOffer |= download.offered;
         }
@@ -220,7 +233,17 @@ final class AttachmentFetcher {
         }
     }
 
-    /** Prefers a target that has sent part of its attachment, then one that has not been pulled, then a late one. */
+    /** Returns whether a target offers an attachment without a delay, and has not been pulled. */
+    private boolean hasReadyOffer() {
+        for (Download download : downloads) {
+            if (download.offered && !download.announced && download.pullCount == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Prefers a target that has sent part of its attachment, then one that has not been pulled, then a late one, each without a delay first. */
     private @Nullable Download selectDownload(long nowMillis) {
         Download selected = null;
         for (Download download : downloads) {
@@ -234,7 +257,9 @@ final class AttachmentFetcher {
             if (download.pullCount > 0 && download.assembler.hasFragment()) {
                 return download;
             }
-            if (selected == null || download.pullCount < selected.pullCount) {
+            if (selected == null
+                    || download.pullCount < selected.pullCount
+                    || (download.pullCount == selected.pullCount && selected.announced && !download.announced)) {
                 selected = download;
             }
         }

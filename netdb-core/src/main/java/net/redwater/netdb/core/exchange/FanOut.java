@@ -245,7 +245,7 @@ final class FanOut implements Cancellable {
             completeReplies.add(new FanOutResult.SealedReply(
                     reply.targetIndex(), reply.ciphertext(), attachments.findAttachment(reply.targetIndex())));
         }
-        listener.handleResult(new FanOutResult(completeReplies, refusals));
+        listener.handleResult(new FanOutResult(completeReplies, refusals, attachments.getPulledMask()));
     }
 
     private void close() {

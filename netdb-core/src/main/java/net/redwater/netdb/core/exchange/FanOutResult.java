@@ -1,21 +1,31 @@
 package net.redwater.netdb.core.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
-/** The replies that a fan-out collected, in order of arrival. Only the origin can tell whether they are authentic. */
-record FanOutResult(List<SealedReply> replies, List<Refusal> refusals) {
+/**
+ * The replies that a fan-out collected, in order of arrival. Only the origin can tell whether they are authentic.
+ *
+ * @param pulledMask bit i is set if target i has offered an attachment and was asked for it, whether or not it arrived
+ */
+record FanOutResult(List<SealedReply> replies, List<Refusal> refusals, int pulledMask) {
+    private static final int PULLED_FLAG = 0x80;
     private static final int REFUSAL_FLAG = 0x40;
     private static final int REFUSAL_BYTES = 2;
     private static final int HAS_ATTACHMENT_FLAG = 0x20;
     private static final int TARGET_INDEX_MASK = 0x1f;
     private static final int MAX_REPLY_HEADER_BYTES = 1 + 2 * Varints.MAX_BYTES;
 
-    record SealedReply(int targetIndex, byte[] ciphertext, byte @Nullable [] attachment) {}
+    record SealedReply(int targetIndex, byte[] ciphertext, byte @Nullable [] attachment) {
+        int countAttachmentBytes() {
+            return attachment == null ? 0 : attachment.length;
+        }
+    }
 
     record Refusal(int targetIndex, int retryAfterMillis, boolean hotKey) {}
 
@@ -24,14 +34,20 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals) {
         List<SealedReply> replies = new ArrayList<>();
         List<Refusal> refusals = new ArrayList<>();
         int seenMask = 0;
+        int pulledMask = 0;
         while (reader.getRemaining() > 0) {
-            int header = reader.readBoundedU8("reply header", REFUSAL_FLAG | TARGET_INDEX_MASK);
+            int header = reader.readU8();
+            if ((header & REFUSAL_FLAG) != 0 && (header & (PULLED_FLAG | HAS_ATTACHMENT_FLAG)) != 0) {
+                throw new MalformedMessageException(
+                        "reply header is " + header + ", expected no other flag with a refusal");
+            }
             int targetIndex = header & TARGET_INDEX_MASK;
             // A repeated reply would count twice toward a quorum.
             if ((seenMask & (1 << targetIndex)) != 0) {
                 throw new MalformedMessageException("target index " + targetIndex + " is repeated");
             }
             seenMask |= 1 << targetIndex;
+            pulledMask |= (header & PULLED_FLAG) == 0 ? 0 : 1 << targetIndex;
             if ((header & REFUSAL_FLAG) != 0) {
                 BusyDatagram busy = BusyDatagram.readCause(0, reader);
                 refusals.add(new Refusal(targetIndex, busy.retryAfterMillis(), busy.hotKey()));
@@ -42,7 +58,7 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals) {
                         (header & HAS_ATTACHMENT_FLAG) == 0 ? null : Varints.readBlob(reader)));
             }
         }
-        return new FanOutResult(replies, refusals);
+        return new FanOutResult(replies, refusals, pulledMask);
     }
 
     /** Returns {@code length}, or throws {@link MalformedMessageException} if no sealed reply has it. */
@@ -52,6 +68,10 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals) {
                 length,
                 QueryCipher.MIN_REPLY_OVERHEAD_BYTES,
                 QueryCipher.MAX_REPLY_OVERHEAD_BYTES + maxPayloadBytes);
+    }
+
+    boolean isPulled(SealedReply reply) {
+        return (pulledMask & (1 << reply.targetIndex())) != 0;
     }
 
     /** Encodes at most {@link SealedRequest#MAX_RESPONSE_BYTES}, omitting attachments first and then replies. */
@@ -66,17 +86,17 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals) {
             freeBytes -= replyBytes;
             replyCount++;
         }
+        List<SealedReply> includedReplies = replies.subList(0, replyCount);
+        int attachmentMask = selectAttachments(includedReplies, freeBytes);
         ByteWriter writer = new ByteWriter(512);
-        for (SealedReply reply : replies.subList(0, replyCount)) {
-            byte[] attachment = reply.attachment();
-            if (attachment != null && attachment.length > freeBytes) {
-                attachment = null;
-            }
-            writer.writeU8(reply.targetIndex() | (attachment == null ? 0 : HAS_ATTACHMENT_FLAG));
+        for (SealedReply reply : includedReplies) {
+            byte[] attachment = (attachmentMask & (1 << reply.targetIndex())) == 0 ? null : reply.attachment();
+            writer.writeU8(reply.targetIndex()
+                    | (attachment == null ? 0 : HAS_ATTACHMENT_FLAG)
+                    | (isPulled(reply) ? PULLED_FLAG : 0));
             Varints.writeBytes(writer, reply.ciphertext());
             if (attachment != null) {
                 Varints.writeBytes(writer, attachment);
-                freeBytes -= attachment.length;
             }
         }
         for (Refusal refusal : refusals) {
@@ -84,5 +104,19 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals) {
                     writer.writeU8(REFUSAL_FLAG | refusal.targetIndex()), refusal.retryAfterMillis(), refusal.hotKey());
         }
         return writer.toByteArray();
+    }
+
+    /** Returns the mask of the attachments that fit. The smallest come first, so that no target gains by inflating its own. */
+    private static int selectAttachments(List<SealedReply> replies, int maxByteCount) {
+        List<SealedReply> smallestFirst = new ArrayList<>(replies);
+        smallestFirst.removeIf(reply -> reply.attachment() == null);
+        smallestFirst.sort(Comparator.comparingInt(SealedReply::countAttachmentBytes));
+        int mask = 0;
+        int byteCount = 0;
+        for (SealedReply reply : smallestFirst) {
+            byteCount += reply.countAttachmentBytes();
+            mask |= byteCount <= maxByteCount ? 1 << reply.targetIndex() : 0;
+        }
+        return mask;
     }
 }

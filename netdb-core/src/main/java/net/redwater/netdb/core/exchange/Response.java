@@ -8,10 +8,16 @@ import org.jspecify.annotations.Nullable;
  * The authentic replies to a {@link Request}, at most one per target.
  *
  * @param refusals the targets that the fan-out reports as overloaded
+ * @param pulledTargets the targets that the fan-out reports as asked for their attachments, whether or not any authentic one came
  * @param relayBusy whether the tunnel had no bandwidth for the request, so that it says nothing about any target
  */
-public record Response(List<Reply> replies, List<Refusal> refusals, boolean relayBusy) {
+public record Response(List<Reply> replies, List<Refusal> refusals, List<Contact> pulledTargets, boolean relayBusy) {
     public static final Response RELAY_BUSY = new Response(List.of(), List.of(), true);
+
+    /** Creates a response that reports no pull. */
+    public Response(List<Reply> replies, List<Refusal> refusals, boolean relayBusy) {
+        this(replies, refusals, List.of(), relayBusy);
+    }
 
     /** Creates a response in which nothing was overloaded. */
     public Response(List<Reply> replies) {

@@ -49,8 +49,12 @@ public final class SealedRequest {
 
     Response openResult(FanOutResult result) {
         List<Response.Reply> replies = new ArrayList<>(result.replies().size());
+        List<Contact> pulledTargets = new ArrayList<>(1);
         for (FanOutResult.SealedReply reply : result.replies()) {
             Contact floodfill = getFloodfill(reply.targetIndex());
+            if (result.isPulled(reply)) {
+                pulledTargets.add(floodfill);
+            }
             QueryCipher cipher = ciphers.get(reply.targetIndex());
             byte[] payload = cipher.openReply(reply.ciphertext());
             byte[] attachment = reply.attachment();
@@ -66,7 +70,7 @@ public final class SealedRequest {
             refusals.add(new Response.Refusal(
                     getFloodfill(refusal.targetIndex()), refusal.retryAfterMillis(), refusal.hotKey()));
         }
-        return new Response(replies, refusals, false);
+        return new Response(replies, refusals, pulledTargets, false);
     }
 
     private Contact getFloodfill(int index) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.presence;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
@@ -26,9 +28,9 @@ import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relays that a floodfill includes in samples: those among its stored router records that answered a ping. Records cost
- * nothing to create, so a claimed endpoint alone earns no share of other routers' tunnels. The pool is maintained only
- * when it is read.
+ * The relays that a floodfill includes in samples: those among its stored router records that answered a ping with the record's
+ * router key. Records cost nothing to create, and can copy any relay's contact, so a claim alone neither earns a share of other routers'
+ * tunnels nor displaces a relay. The pool is maintained only when it is read.
  */
 final class RelayPool {
     private static final int MAX_SIZE = 256;
@@ -52,7 +54,7 @@ final class RelayPool {
     private final PresenceContext context;
     private final Supplier<Collection<SignedRecord>> storedRecords;
 
-    /** Whether a record's endpoint has ever answered. One that has not is pinged only once per version (R13). */
+    /** Whether a record has ever been verified. One that has failed instead is pinged only once per version (R13). */
     private final Map<VersionStamp, Boolean> answeredByStamp = new HashMap<>();
 
     /** The latest rebuild's candidates, each with the contact that was pinged last, whether or not it answered. */
@@ -170,18 +172,22 @@ final class RelayPool {
                 .toList();
     }
 
+    /** Returns the pooled relays and up to {@link #MAX_SIZE} others, in random order. */
     private List<RelayRecord> selectCandidates(Collection<SignedRecord> records) {
         List<RelayRecord> candidates = records.stream()
                 .map(record -> RelayRecord.parse(record, context.environment().transport()))
                 .filter(Objects::nonNull)
                 .toList();
+        Set<RecordKey> pooledKeys =
+                relays.stream().map(relay -> relay.contact().routerKey()).collect(Collectors.toSet());
         Set<RecordKey> selectedKeys = new HashSet<>();
-        return RandomSelection.selectElements(
-                context.environment().random(),
-                candidates,
-                MAX_SIZE,
-                relay -> answeredByStamp.getOrDefault(relay.signedRecord().getStamp(), true)
-                        && selectedKeys.add(relay.contact().routerKey()));
+        Set<RecordKey> newKeys = new HashSet<>();
+        return RandomSelection.selectElements(context.environment().random(), candidates, 2 * MAX_SIZE, relay -> {
+            RecordKey key = relay.contact().routerKey();
+            return answeredByStamp.getOrDefault(relay.signedRecord().getStamp(), true)
+                    && (pooledKeys.contains(key) || (newKeys.size() < MAX_SIZE && newKeys.add(key)))
+                    && selectedKeys.add(key);
+        });
     }
 
     /** Replaces the pool with the responsive {@code candidates}, which were selected from {@code sourceCount} records. */
@@ -189,39 +195,51 @@ final class RelayPool {
         candidates.forEach(relay -> candidatesByKey.put(relay.contact().routerKey(), relay));
         // A pool that merely grows pings only its new relays, and keeps its expiry.
         boolean expired = context.environment().clock().getMonotonicMillis() >= expiresAtMillis;
-        Set<Contact> knownRelays =
-                expired ? Set.of() : relays.stream().map(RelayRecord::contact).collect(Collectors.toSet());
+        Set<Contact> knownRelays = relays.stream().map(RelayRecord::contact).collect(Collectors.toSet());
         Set<Contact> responders = new HashSet<>();
+        Set<Contact> busyContacts = new HashSet<>();
         List<Contact> contacts = new ArrayList<>();
-        candidates.forEach(
-                relay -> (knownRelays.contains(relay.contact()) ? responders : contacts).add(relay.contact()));
+        candidates.forEach(relay ->
+                (!expired && knownRelays.contains(relay.contact()) ? responders : contacts).add(relay.contact()));
         byte[] payload = RequestType.RELAY_PING.createWriter().toByteArray();
         for (int offset = 0; offset < contacts.size(); offset += Request.MAX_TARGETS) {
             pendingRequestCount++;
             List<Contact> batch = contacts.subList(offset, Math.min(contacts.size(), offset + Request.MAX_TARGETS));
             context.queryAll(batch, payload, Priority.FIRST_ATTEMPT, response -> {
-                response.replies().forEach(reply -> responders.add(reply.floodfill()));
-                // Only the host at the claimed address can refuse a ping, so BUSY is a sign of life (O4).
-                response.refusals().forEach(refusal -> responders.add(refusal.floodfill()));
+                response.replies().stream()
+                        .filter(reply -> Arrays.equals(
+                                reply.payload(), reply.floodfill().routerKey().toByteArray()))
+                        .forEach(reply -> responders.add(reply.floodfill()));
+                // BUSY shows that the host is alive (O4), but not who it is, so it only keeps a verified relay.
+                response.refusals().stream()
+                        .map(Response.Refusal::floodfill)
+                        .forEach(contact -> (knownRelays.contains(contact) ? responders : busyContacts).add(contact));
                 if (--pendingRequestCount == 0) {
-                    replaceRelays(candidates, responders, expired, sourceCount);
+                    replaceRelays(candidates, responders, busyContacts, expired, sourceCount);
                 }
             });
         }
         if (contacts.isEmpty()) {
-            replaceRelays(candidates, responders, expired, sourceCount);
+            replaceRelays(candidates, responders, busyContacts, expired, sourceCount);
         }
     }
 
     private void replaceRelays(
-            List<RelayRecord> candidates, Set<Contact> responders, boolean allPinged, int sourceCount) {
+            List<RelayRecord> candidates,
+            Set<Contact> responders,
+            Set<Contact> busyContacts,
+            boolean allPinged,
+            int sourceCount) {
         List<RelayRecord> verifiedRelays = new ArrayList<>();
         Set<Long> prefixes = new HashSet<>();
         for (RelayRecord relay : candidates) {
             boolean answered = responders.contains(relay.contact());
-            answeredByStamp.merge(relay.signedRecord().getStamp(), answered, Boolean::logicalOr);
+            if (!busyContacts.contains(relay.contact())) {
+                answeredByStamp.merge(relay.signedRecord().getStamp(), answered, Boolean::logicalOr);
+            }
             // Only a verified address occupies its prefix (R14).
             if (answered
+                    && verifiedRelays.size() < MAX_SIZE
                     && (!context.parameters().addressPrefixRules()
                             || prefixes.add(relay.contact().endpoint().getAddressPrefix()))) {
                 verifiedRelays.add(relay);

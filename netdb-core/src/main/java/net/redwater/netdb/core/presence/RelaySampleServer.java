@@ -19,9 +19,11 @@ final class RelaySampleServer {
 
     private final RandomGenerator random;
     private final RelayPool pool;
+    private final byte[] routerKey;
 
     RelaySampleServer(PresenceContext context, Supplier<Collection<SignedRecord>> storedRecords) {
         random = context.environment().random();
+        routerKey = context.identity().key().toByteArray();
         pool = new RelayPool(context, storedRecords);
     }
 
@@ -35,7 +37,7 @@ final class RelaySampleServer {
 
     void registerHandlers(BiConsumer<RequestType, RequestHandler> registry) {
         registry.accept(RequestType.RELAY_SAMPLE, this::handleSampleQuery);
-        registry.accept(RequestType.RELAY_PING, request -> request.reply(new byte[0], null));
+        registry.accept(RequestType.RELAY_PING, request -> request.reply(routerKey, null));
     }
 
     private void handleSampleQuery(IncomingRequest request) {

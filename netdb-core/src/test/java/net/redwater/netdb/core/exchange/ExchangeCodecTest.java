@@ -88,7 +88,8 @@ class ExchangeCodecTest {
                 List.of(
                         new FanOutResult.SealedReply(index + 1, ciphertext, ciphertext),
                         new FanOutResult.SealedReply(index, ciphertext, null)),
-                List.of(new FanOutResult.Refusal(index + 2, 100 * index, index % 2 == 0)));
+                List.of(new FanOutResult.Refusal(index + 2, 100 * index, index % 2 == 0)),
+                1 << index);
         assertRoundTrip(result, result.encode(), FanOutResult::decode);
     }
 

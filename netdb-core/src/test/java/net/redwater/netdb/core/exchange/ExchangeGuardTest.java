@@ -287,9 +287,9 @@ class ExchangeGuardTest {
                 .toByteArray();
         FanOutResult.SealedReply swapped = new FanOutResult.SealedReply(reply.targetIndex(), saltedAttachment, null);
 
-        assertThatThrownBy(() -> request.openResponse(new FanOutResult(List.of(reply, reply), List.of()).encode()))
+        assertThatThrownBy(() -> request.openResponse(new FanOutResult(List.of(reply, reply), List.of(), 0).encode()))
                 .hasMessage("target index 0 is repeated");
-        assertThat(request.openResult(new FanOutResult(List.of(reassigned, swapped), List.of()))
+        assertThat(request.openResult(new FanOutResult(List.of(reassigned, swapped), List.of(), 0))
                         .replies())
                 .isEmpty();
         assertThat(network.origin

@@ -71,7 +71,10 @@ public final class ExchangeNetwork {
     }
 
     public Peer addPeer() {
-        TestHost host = links.addHost();
+        return addPeer(links.addHost());
+    }
+
+    public Peer addPeer(TestHost host) {
         Environment environment = host.getEnvironment();
         RouterIdentity identity =
                 RouterIdentity.derive(links.getCrypto(), environment.generateRandomBytes(Identity.SEED_BYTES));

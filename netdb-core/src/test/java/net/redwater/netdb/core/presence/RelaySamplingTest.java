@@ -16,10 +16,11 @@ import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -126,12 +127,8 @@ class RelaySamplingTest {
     @Test
     void poolHoldsOneRelayPerAddressPrefix() {
         addRelays(4);
-        Contact shared = addRelays(1).get(0);
-        for (int count = 0; count < 40; count++) {
-            records.add(signBody(
-                    network.addPeer(),
-                    new RouterRecord(shared.encryptionKey(), shared.endpoint(), false, Map.of()),
-                    1));
+        for (int index = 0; index < 41; index++) {
+            addRelay(network.addPeer(network.links.addHost(Endpoint.ofIpv4(0x0b000001 + index, 7000))));
         }
         RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
 
@@ -143,7 +140,6 @@ class RelaySamplingTest {
     }
 
     @Test
-    @KnownIssue(bug = "41", failure = "relays of the pool")
     void recordThatClaimsAnotherRelaysContactDoesNotEvictIt() {
         List<Contact> relays = addRelays(5);
         for (int index = 0; index < 20 * relays.size(); index++) {
@@ -163,6 +159,41 @@ class RelaySamplingTest {
                 .extracting(relay -> relay.contact())
                 .as("relays of the pool")
                 .containsExactlyInAnyOrderElementsOf(relays);
+    }
+
+    @Test
+    void busyKeepsAVerifiedRelayAndVerifiesNoOtherRecord() {
+        List<Contact> relays = addRelays(5);
+        RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
+        assertThat(pollPool(pool)).containsExactlyInAnyOrderElementsOf(relays);
+        List<Contact> newRelays = addRelays(2);
+        for (Contact relay : relays) {
+            for (int count = 0; count < 20; count++) {
+                records.add(signRecord(network.addPeer(), relay.endpoint()));
+            }
+        }
+
+        network.links.setFilter(this::refuseQuery);
+        network.scheduler.advanceTime(Duration.ofMinutes(6).toMillis());
+        assertThat(pollPool(pool)).containsExactlyInAnyOrderElementsOf(relays);
+
+        network.links.setFilter(datagram -> true);
+        network.scheduler.advanceTime(Duration.ofMinutes(6).toMillis());
+        assertThat(pollPool(pool)).hasSize(7).containsAll(relays).containsAll(newRelays);
+    }
+
+    @Test
+    void unverifiedRecordsDoNotDisplacePooledRelaysFromARebuild() {
+        List<Contact> relays = addRelays(10);
+        RelayPool pool = new RelayPool(createContext(network, network.origin), () -> records);
+        assertThat(pollPool(pool)).containsExactlyInAnyOrderElementsOf(relays);
+
+        Endpoint silentEndpoint = network.links.addHost().getEndpoint();
+        for (int count = 0; count < 1000; count++) {
+            records.add(signRecord(network.addPeer(), silentEndpoint));
+        }
+
+        assertThat(pollPool(pool)).containsExactlyInAnyOrderElementsOf(relays);
     }
 
     @Test
@@ -219,6 +250,18 @@ class RelaySamplingTest {
         assertThat(sampler.getRelays()).containsAnyElementsOf(plainRelays);
     }
 
+    /** Answers a query of the origin with BUSY in its target's place, and returns false so that the query is dropped. */
+    private boolean refuseQuery(Datagram query) {
+        byte[] busy = DatagramType.BUSY
+                .createWriter(6)
+                .writeInt(DatagramType.createReader(query.bytes()).readInt())
+                .writeU8(0)
+                .toByteArray();
+        network.scheduler.schedule(
+                1, () -> network.origin.exchange().handleDatagram(query.destination(), DatagramType.BUSY, busy));
+        return false;
+    }
+
     /** Reads {@code pool} once per second for 15 s, and returns its last contacts. */
     private List<Contact> pollPool(RelayPool pool) {
         for (int second = 0; second < 15; second++) {
@@ -241,12 +284,14 @@ class RelaySamplingTest {
 
     private List<Contact> addRelays(int relayCount) {
         List<Peer> relays = Stream.generate(network::addPeer).limit(relayCount).toList();
-        for (Peer relay : relays) {
-            new RelaySampleServer(createContext(network, relay), List::of)
-                    .registerHandlers(relay.exchange()::registerHandler);
-            records.add(signRecord(relay, relay.getEndpoint()));
-        }
+        relays.forEach(this::addRelay);
         return relays.stream().map(Peer::getContact).toList();
+    }
+
+    private void addRelay(Peer relay) {
+        new RelaySampleServer(createContext(network, relay), List::of)
+                .registerHandlers(relay.exchange()::registerHandler);
+        records.add(signRecord(relay, relay.getEndpoint()));
     }
 
     private SignedRecord signRecord(Peer owner, Endpoint endpoint) {

@@ -96,6 +96,9 @@ public final class RouterMachine {
                 settings.identity(),
                 customizer.customizeOptions(settings.options()),
                 createInterceptors(environment, settings));
+        if (misbehavior != null) {
+            misbehavior.setNode(node);
+        }
         initializer.accept(node);
         node.start(!hasStarted);
         hasStarted = true;
@@ -162,7 +165,7 @@ public final class RouterMachine {
         Interceptors interceptors = customizer.createInterceptors(routerIndex, environment);
         if (misbehavior != null) {
             interceptors = misbehavior.decorateInterceptors(
-                    environment, settings.network().parameters(), settings.identity(), interceptors);
+                    environment, settings.network(), settings.identity(), interceptors);
         }
         return observer.observeInterceptors(interceptors);
     }

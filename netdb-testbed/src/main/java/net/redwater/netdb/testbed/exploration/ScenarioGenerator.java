@@ -241,7 +241,7 @@ public final class ScenarioGenerator {
     }
 
     private void addRandomMode() {
-        text.putEnum("mode", draft.selectValue(List.of(MisbehaviorMode.values())));
+        text.putEnum("mode", draft.selectValue(MisbehaviorMode.getCommonModes()));
     }
 
     /** Returns the most faults that promise 1 covers, but at least one, which still tests the other promises. */

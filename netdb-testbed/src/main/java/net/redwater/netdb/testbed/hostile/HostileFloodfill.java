@@ -13,6 +13,7 @@ import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -57,7 +58,11 @@ final class HostileFloodfill {
 
     /** Serves one directory request. {@code mode} is null for honest service, and never {@code MIXED}. */
     void handleRequest(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
-        if (mode == MisbehaviorMode.STALL) {
+        if (mode == MisbehaviorMode.INVALID_ATTACHMENT && isRead(RequestType.of(request.getPayload()))) {
+            offerInvalidAttachment(request);
+        } else if (mode != null && !MisbehaviorMode.getCommonModes().contains(mode)) {
+            handleRequest(null, request, honestHandler);
+        } else if (mode == MisbehaviorMode.STALL) {
             honestHandler.handleRequest(new StalledRequest(request, MisbehaviorMode.generateStallMillis(random)));
         } else if (mode == MisbehaviorMode.BUSY) {
             request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS).encode());
@@ -69,6 +74,20 @@ final class HostileFloodfill {
                 case STORE, FLOOD -> handleStore(mode, request, honestHandler);
                 default -> handleReconciliation(mode, request, honestHandler);
             }
+        }
+    }
+
+    private static boolean isRead(RequestType type) {
+        return type == RequestType.LOOKUP || type == RequestType.ATTEST || type == RequestType.PROXY;
+    }
+
+    private void offerInvalidAttachment(IncomingRequest request) {
+        if (random.nextBoolean()) {
+            request.announceAttachment(Request.MAX_TIMEOUT_MILLIS);
+        } else {
+            byte[] attachment = new byte[Request.MAX_BLOB_BYTES];
+            random.nextBytes(attachment);
+            request.reply(new byte[1], attachment);
         }
     }
 

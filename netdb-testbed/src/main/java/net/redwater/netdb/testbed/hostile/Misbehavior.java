@@ -6,10 +6,12 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
-import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -17,7 +19,7 @@ import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one router hostile, switchably at run time. Membership and presence requests stay honest, so the router stays
+ * Makes one router hostile, switchably at run time. Probes and presence requests stay honest, so the router stays
  * listed. An instance outlives restarts and is used on the router's thread only.
  */
 public final class Misbehavior {
@@ -25,6 +27,7 @@ public final class Misbehavior {
     private @Nullable MisbehaviorMode floodfillMode;
     private @Nullable MisbehaviorMode relayMode;
     private @Nullable HostileRelay relay;
+    private @Nullable RouterNode node;
 
     public Misbehavior(long seed) {
         random = new SplittableRandom(seed);
@@ -46,17 +49,45 @@ public final class Misbehavior {
         return relay.createNodeEnvironment();
     }
 
+    /** Sets the node that uses the latest interceptors. Call it before the node starts. */
+    public void setNode(RouterNode node) {
+        this.node = node;
+    }
+
     /** Returns the interceptors for a new node, which apply the floodfill mode on top of {@code delegate}. */
     public Interceptors decorateInterceptors(
-            Environment environment, NetworkParameters parameters, RouterIdentity identity, Interceptors delegate) {
-        HostileFloodfill floodfill = new HostileFloodfill(environment, parameters, identity, random);
+            Environment environment, NetworkDefinition network, RouterIdentity identity, Interceptors delegate) {
+        HostileFloodfill floodfill = new HostileFloodfill(environment, network.parameters(), identity, random);
+        node = null;
         return new Interceptors() {
+            private @Nullable FalseRosterServer rosterServer;
+            private @Nullable ContactClaimer claimer;
+
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
                 RequestHandler honestHandler = delegate.interceptHandler(type, handler);
+                if (type == RequestType.MEMBERSHIP) {
+                    return request -> handleMembershipRequest(request, honestHandler);
+                }
                 return HostileFloodfill.isDirectoryRequest(type)
                         ? request -> floodfill.handleRequest(selectMode(floodfillMode), request, honestHandler)
                         : honestHandler;
+            }
+
+            /** A floodfill gets these requests all the time, so they also drive its claims. */
+            private void handleMembershipRequest(IncomingRequest request, RequestHandler honestHandler) {
+                if (floodfillMode == MisbehaviorMode.CLAIM_CONTACTS && claimer != null) {
+                    claimer.claimNextContact();
+                }
+                if (floodfillMode != MisbehaviorMode.FALSE_ROSTER) {
+                    honestHandler.handleRequest(request);
+                    return;
+                }
+                if (rosterServer == null) {
+                    rosterServer =
+                            new FalseRosterServer(environment, identity.key().getPosition());
+                }
+                rosterServer.handleRequest(request, honestHandler);
             }
 
             @Override
@@ -66,6 +97,9 @@ public final class Misbehavior {
 
             @Override
             public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
+                if (claimer == null && node != null) {
+                    claimer = new ContactClaimer(environment, network, node, directChannel);
+                }
                 return delegate.interceptPool(pool, directChannel);
             }
         };

@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.hostile;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,11 +23,22 @@ public enum MisbehaviorMode {
     FORGE,
     /** A floodfill refuses every request as overloaded. A relay discards half of what it is to forward. */
     BUSY,
-    /** One of the other modes, chosen at random for each request or datagram. */
-    MIXED;
+    /** One of the modes above, chosen at random for each request or datagram. */
+    MIXED,
+    /** A floodfill offers random bytes of the maximum size as the record, or announces one and sends none. A relay is honest. */
+    INVALID_ATTACHMENT,
+    /** A floodfill votes for a false roster of the maximum size, and serves its pages slowly. A relay is honest. */
+    FALSE_ROSTER,
+    /** A floodfill stores router records of new keys that copy the contacts of the relays that it knows. A relay is honest. */
+    CLAIM_CONTACTS;
 
     private static final MisbehaviorMode[] CONCRETE_MODES =
-            EnumSet.complementOf(EnumSet.of(MIXED)).toArray(MisbehaviorMode[]::new);
+            EnumSet.range(DROP, BUSY).toArray(MisbehaviorMode[]::new);
+
+    /** Returns the modes that affect both directory requests and tunnel traffic. */
+    public static List<MisbehaviorMode> getCommonModes() {
+        return List.copyOf(EnumSet.range(DROP, MIXED));
+    }
 
     /** Returns the delay of one request or datagram in mode {@link #STALL}. */
     static long generateStallMillis(RandomGenerator random) {

@@ -4,13 +4,17 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFo
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.directory.RelayRecord;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,7 +44,7 @@ class MisbehaviorTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DROP", "STALL", "NOT_FOUND", "FORGE", "BUSY"})
+    @EnumSource(names = {"DROP", "STALL", "NOT_FOUND", "FORGE", "BUSY", "INVALID_ATTACHMENT"})
     void recordIsHiddenOnlyWhileAllFloodfillsAreHostile(MisbehaviorMode mode) {
         ServiceRecord record = publishRecord();
 
@@ -73,6 +77,51 @@ class MisbehaviorTest {
                 .forEach(router -> router.getMisbehavior().setRelayMode(mode));
 
         assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void falseRostersExpireTablesOnlyIfAllFloodfillsServeThem() {
+        setFloodfillMode(floodfills.subList(0, 3), MisbehaviorMode.FALSE_ROSTER);
+        for (int second = 0; second < 200; second++) {
+            network.advanceTime(1000);
+            assertThat(network.getRouters())
+                    .allMatch(router -> router.getNode().getMembership().isWritable());
+        }
+
+        setFloodfillMode(floodfills, MisbehaviorMode.FALSE_ROSTER);
+        network.advanceTime(60_000);
+
+        assertThat(reader.getNode().getMembership().isWritable()).isFalse();
+    }
+
+    @Test
+    void claimedContactsAreStoredButNeverSampled() {
+        floodfills.get(0).getMisbehavior().setFloodfillMode(MisbehaviorMode.CLAIM_CONTACTS);
+        network.advanceTime(60_000);
+        assertThat(floodfills.get(1).getNode().getStoredRecords())
+                .hasSizeGreaterThan(5 * network.getRouters().size());
+
+        // Pools are rebuilt only when they are read.
+        sampleRouterKeys();
+        network.advanceTime(10_000);
+
+        assertThat(sampleRouterKeys())
+                .hasSizeGreaterThan(40)
+                .isSubsetOf(network.getRouters().stream()
+                        .map(router -> router.getIdentity().key())
+                        .toList());
+    }
+
+    private List<RecordKey> sampleRouterKeys() {
+        List<List<RelayRecord>> sources = new ArrayList<>();
+        reader.getNode().sampleRouters(sources::addAll, failure -> {
+            throw new AssertionError(failure);
+        });
+        network.runUntil(() -> !sources.isEmpty(), 10_000);
+        return sources.stream()
+                .flatMap(List::stream)
+                .map(relay -> relay.contact().routerKey())
+                .toList();
     }
 
     private void assertNewVersionsAreFound() {

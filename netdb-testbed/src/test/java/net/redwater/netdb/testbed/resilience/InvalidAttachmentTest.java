@@ -4,10 +4,9 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFo
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
@@ -19,19 +18,36 @@ import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The two fastest replicas offer attachments that fail decryption. */
+/** The two fastest replicas offer attachments that fail decryption or never arrive, or refuse. */
 class InvalidAttachmentTest {
     private static final int MAX_ATTACHMENT_BYTES = 6144;
     private static final long HONEST_DELAY_MILLIS = 30;
 
-    private final Set<Integer> hostileIndexes = new HashSet<>();
+    enum Behavior {
+        LARGE,
+        SMALL,
+        ANNOUNCED,
+        /** It sends the reply, but no fragment of the attachment. */
+        WITHHELD,
+        BUSY
+    }
 
-    @Test
-    @KnownIssue(bug = "40", failure = "lookups beside 2 hostile replicas")
-    void twoReplicasHideNoRecord() {
+    private final Map<Integer, Behavior> behaviorsByIndex = new HashMap<>();
+
+    @ParameterizedTest
+    @CsvSource({
+        "LARGE, LARGE",
+        "SMALL, BUSY",
+        "LARGE, BUSY",
+        "ANNOUNCED, BUSY",
+        "WITHHELD, BUSY",
+        "ANNOUNCED, ANNOUNCED",
+        "ANNOUNCED, LARGE"
+    })
+    void twoReplicasHideNoRecord(Behavior first, Behavior second) {
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .floodfillCount(8)
                 .relayCount(32)
@@ -45,7 +61,7 @@ class InvalidAttachmentTest {
         List<SimulatedRouter> readers = network.getRouters().subList(9, 14);
         readers.forEach(reader -> assertFound(reader, service, body));
 
-        hostileIndexes.addAll(List.of(6, 7));
+        behaviorsByIndex.putAll(Map.of(6, first, 7, second));
 
         assertThat(readers.stream()
                         .map(reader -> reader.lookup(service.address()).getStatus()))
@@ -57,11 +73,16 @@ class InvalidAttachmentTest {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment environment) {
             return environment.withTransport((destination, datagram) -> {
-                byte[] sent = datagram.clone();
+                Behavior behavior = behaviorsByIndex.get(routerIndex);
                 DatagramType type = DatagramType.of(datagram);
-                if (hostileIndexes.contains(routerIndex)
-                        && (type == DatagramType.REPLY || type == DatagramType.ATTACHMENT)) {
+                if (behavior == Behavior.WITHHELD && type == DatagramType.ATTACHMENT) {
+                    return;
+                }
+                byte[] sent = datagram.clone();
+                if (behavior != null && (type == DatagramType.REPLY || type == DatagramType.ATTACHMENT)) {
                     sent[sent.length - 1] ^= 1;
+                } else if (behavior != null && type == DatagramType.BUSY) {
+                    sent[sent.length - 1] = 0; // Clears the flag of a hot key.
                 }
                 environment
                         .scheduler()
@@ -80,10 +101,16 @@ class InvalidAttachmentTest {
                         return handler;
                     }
                     return request -> {
-                        if (hostileIndexes.contains(routerIndex)) {
-                            request.reply(new byte[1], new byte[MAX_ATTACHMENT_BYTES]);
-                        } else {
+                        Behavior behavior = behaviorsByIndex.get(routerIndex);
+                        if (behavior == null) {
                             handler.handleRequest(request);
+                            return;
+                        }
+                        switch (behavior) {
+                            case LARGE, WITHHELD -> request.reply(new byte[1], new byte[MAX_ATTACHMENT_BYTES]);
+                            case SMALL -> request.reply(new byte[1], new byte[1]);
+                            case ANNOUNCED -> request.announceAttachment(4000);
+                            case BUSY -> request.shedHotKeyQuery();
                         }
                     };
                 }
