@@ -43,6 +43,10 @@ public final class SealedRequest {
         return openResult(FanOutResult.decode(encodedResponse));
     }
 
+    public int getTargetCount() {
+        return targets.size();
+    }
+
     FanOutPlan getPlan() {
         return plan;
     }

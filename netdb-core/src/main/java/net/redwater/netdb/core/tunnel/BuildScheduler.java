@@ -217,7 +217,7 @@ final class BuildScheduler {
             paths.forEach(path -> usedRelays.addAll(path.relays()));
             context.firstHops().getActiveHops().forEach(activeHop -> usedRelays.add(activeHop.getContact()));
         }
-        return context.selector().selectPath(hop, unsuitableRelays, usedRelays);
+        return context.selector().selectPath(hop, unsuitableRelays, usedRelays, pool.getDisconnectedRelays());
     }
 
     private void startBuild(TunnelPath path, List<TunnelPath> paths) {

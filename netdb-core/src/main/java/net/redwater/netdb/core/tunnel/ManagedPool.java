@@ -4,11 +4,15 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.overload.DecayingSum;
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.overload.RedundancyBudget;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.DeadlineTimer;
 
@@ -45,6 +49,14 @@ final class ManagedPool implements TunnelPool {
     /** If builds take longer, a build, a publish's lookup and its store do not fit into one call. */
     private static final long MAX_ON_DEMAND_BUILD_MILLIS = 2_800;
 
+    /** In an outage of the floodfills every last relay seems disconnected, so a pool replaces this many at once, and then one per interval. */
+    private static final int MAX_DISCONNECTED_RELAY_COUNT = 8;
+
+    private static final long DISCONNECTED_RELAY_INTERVAL_MILLIS = 10_000;
+
+    /** How long a pool avoids a last relay that has reached no floodfill. */
+    private static final long DISCONNECTED_RELAY_RETENTION_MILLIS = 60_000;
+
     private final OriginContext context;
     private final PoolKind kind;
     private final TunnelRanking ranking;
@@ -64,9 +76,12 @@ final class ManagedPool implements TunnelPool {
     private boolean closed;
 
     private final DecayingSum refusedBuilds;
+    private final LeakyBucket lastRelayReplacements;
+    private final Map<Contact, Long> disconnectionMillisByRelay = new BoundedMap<>(MAX_DISCONNECTED_RELAY_COUNT);
 
     ManagedPool(OriginContext context, PoolKind kind) {
         refusedBuilds = new DecayingSum(REFUSED_BUILD_WINDOW_MILLIS, context.getNowMillis());
+        lastRelayReplacements = new LeakyBucket(1.0 / DISCONNECTED_RELAY_INTERVAL_MILLIS, context.getNowMillis());
         this.context = context;
         this.kind = kind;
         ranking = new TunnelRanking(context);
@@ -209,10 +224,32 @@ final class ManagedPool implements TunnelPool {
         ranking.demoteTunnel(tunnel);
     }
 
+    /** Returns whether a probe may start that makes the last relay exchange {@code extraDatagramCount} further datagrams. */
+    boolean tryAcquireProbe(int extraDatagramCount) {
+        return context.mayStart(Priority.RETRY)
+                && budget.tryAcquire(OriginTunnel.ROUND_TRIP_DATAGRAM_COUNT + extraDatagramCount);
+    }
+
+    /** Returns whether {@code tunnel}, whose last relay reaches no floodfill, is to be replaced. It stays in use until then. */
+    boolean tryReplaceLastRelay(OriginTunnel tunnel) {
+        if (!lastRelayReplacements.addWithinCapacity(1, MAX_DISCONNECTED_RELAY_COUNT, context.getNowMillis())) {
+            return false;
+        }
+        disconnectionMillisByRelay.put(tunnel.getPath().getLastRelay(), context.getNowMillis());
+        scheduleMaintenance();
+        return true;
+    }
+
+    /** Returns the relays at which new tunnels should not end. */
+    Set<Contact> getDisconnectedRelays() {
+        disconnectionMillisByRelay
+                .values()
+                .removeIf(millis -> context.getNowMillis() - millis >= DISCONNECTED_RELAY_RETENTION_MILLIS);
+        return disconnectionMillisByRelay.keySet();
+    }
+
     private void verifyTunnel(OriginTunnel tunnel) {
-        if (tunnel.getMonitor().canVerify()
-                && context.mayStart(Priority.RETRY)
-                && budget.tryAcquire(OriginTunnel.ROUND_TRIP_DATAGRAM_COUNT)) {
+        if (tunnel.getMonitor().canVerify() && tryAcquireProbe(0)) {
             tunnel.getMonitor().verifyTunnel(TunnelHealth.UNVERIFIED);
         }
     }

@@ -40,6 +40,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private final ManagedPool pool;
     private final Link link;
     private final TunnelMonitor monitor;
+    private final LastRelayCheck lastRelayCheck;
     private final Reassembler reassembler = new Reassembler(SealedRequest.MAX_RESPONSE_BYTES);
     private final PendingRequests pendingRequests;
     private final long creationMillis;
@@ -65,6 +66,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 + pool.getKind().generateLifetimeMillis(context.environment().random());
         link = linkFactory.apply(this);
         monitor = new TunnelMonitor(context, buildMillis, this);
+        lastRelayCheck = new LastRelayCheck(context, this, pool);
         pendingRequests = new PendingRequests(context.environment(), this::handleLosses);
     }
 
@@ -188,6 +190,10 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         return monitor.getHealth();
     }
 
+    boolean isLastRelayDisconnected() {
+        return lastRelayCheck.isDisconnected();
+    }
+
     long getCreationMillis() {
         return creationMillis;
     }
@@ -228,6 +234,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         } else {
             Response response = pending.request.openResponse(message);
             pool.recordResponse();
+            lastRelayCheck.handleResponse(pending.request.getTargetCount(), response);
             finishRequest(pending, response);
         }
     }

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -57,13 +58,20 @@ final class RelaySelector {
         return drawRelay(avoidRelays(candidates, suspectRelays));
     }
 
-    /** Returns a path that avoids {@code suspectRelays}, then {@code usedRelays}, or null if the sample has too few relays. In a small sample nearly all relays may be suspect, so only used ones are avoided. */
+    /**
+     * Returns a path that avoids {@code disconnectedRelays} as its last relay, then {@code suspectRelays}, then {@code usedRelays}, or null if
+     * the sample has too few relays. In a small sample nearly all relays may be suspect, so those are not avoided.
+     */
     @Nullable
-    TunnelPath selectPath(FirstHop firstHop, Set<Contact> suspectRelays, Set<Contact> usedRelays) {
+    TunnelPath selectPath(
+            FirstHop firstHop, Set<Contact> suspectRelays, Set<Contact> usedRelays, Set<Contact> disconnectedRelays) {
         int sampleSize = getSampleSize();
         List<Contact> path = new ArrayList<>(List.of(firstHop.getContact()));
         while (path.size() < TunnelLimits.RELAY_COUNT) {
             List<Contact> candidates = filterRelays(source.getRelays(), relay -> isCompatible(relay, path));
+            if (path.size() == TunnelLimits.RELAY_COUNT - 1) {
+                candidates = avoidRelays(candidates, disconnectedRelays);
+            }
             if (sampleSize == RelaySource.SUFFICIENT_SAMPLE_SIZE) {
                 candidates = avoidRelays(preferRelays(candidates, this::isPlainRelay), suspectRelays);
             }
@@ -110,6 +118,13 @@ final class RelaySelector {
         return paths.size() > 1
                 && paths.stream().map(TunnelPath::getFirstRelay).distinct().count() == 1
                 && !isPlainRelay(paths.get(0).getFirstRelay());
+    }
+
+    /** Returns up to {@code maxCount} random floodfills whose keys are not in {@code excludedKeys}. */
+    List<Contact> drawFloodfills(int maxCount, List<RecordKey> excludedKeys) {
+        return membership
+                .getTable()
+                .drawContacts(random, maxCount, floodfill -> !excludedKeys.contains(floodfill.routerKey()));
     }
 
     List<Contact> getPlainRelays(List<Contact> excludedRelays) {

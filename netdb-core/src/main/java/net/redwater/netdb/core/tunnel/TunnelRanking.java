@@ -155,6 +155,7 @@ final class TunnelRanking {
 
     private boolean isOutdated(OriginTunnel tunnel) {
         return context.getNowMillis() >= tunnel.getExpiryMillis()
+                || tunnel.isLastRelayDisconnected()
                 || context.selector().hasSampleGrownSince(tunnel.getPath().sampleSize());
     }
 

@@ -57,7 +57,7 @@ public enum RequestType {
 
     /** Returns whether the type may come through a tunnel. The handlers of all others rely on the sender's own address. */
     public boolean isRelayable() {
-        return this == LOOKUP || this == STORE || this == PROXY || this == RELAY_SAMPLE;
+        return this == LOOKUP || this == STORE || this == PROXY || this == RELAY_SAMPLE || this == RELAY_PING;
     }
 
     /** Returns whether the type is served only to floodfills, so that its sender must authenticate itself. */

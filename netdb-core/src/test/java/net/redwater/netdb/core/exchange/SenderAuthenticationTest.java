@@ -33,14 +33,19 @@ class SenderAuthenticationTest {
     }
 
     @Test
-    void onlyLookupsStoresAndSamplesComeThroughATunnel() {
+    void onlyLookupsStoresSamplesAndPingsComeThroughATunnel() {
         for (RequestType type : RequestType.values()) {
             network.sendRelayed(createRequest(type));
         }
 
         assertThat(handledRequests)
                 .extracting(request -> RequestType.of(request.getPayload()))
-                .containsExactly(RequestType.LOOKUP, RequestType.STORE, RequestType.PROXY, RequestType.RELAY_SAMPLE);
+                .containsExactly(
+                        RequestType.LOOKUP,
+                        RequestType.STORE,
+                        RequestType.PROXY,
+                        RequestType.RELAY_SAMPLE,
+                        RequestType.RELAY_PING);
         assertThat(handledRequests)
                 .allMatch(request -> request.getSource().equals(peer.getEndpoint()))
                 .noneMatch(request -> request.isSentBy(peer.getContact()));

@@ -6,25 +6,35 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.tunnel.PoolKind;
+import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
-/** A last relay that reaches no floodfill answers every request with an empty response, so its tunnel stays healthy. */
+/** A last relay that reaches no floodfill answers every request with an empty response, although its tunnel works. */
 class DisconnectedLastRelayTest {
     private static final int FLOODFILL_COUNT = 10;
     private static final int FAULTY_RELAY_COUNT = 5;
 
     private final Set<Endpoint> unreachableEndpoints = new HashSet<>();
 
+    private final Set<Integer> faultyIndexes = new HashSet<>();
+    private final List<TunnelPool> pools = new ArrayList<>();
+
     @Test
-    @KnownIssue(bug = "82", failure = "failed publishes")
     void publishesSucceedWhileAMinorityOfTheRelaysReachesNoFloodfill() {
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .floodfillCount(FLOODFILL_COUNT)
@@ -33,10 +43,7 @@ class DisconnectedLastRelayTest {
                 .start();
         network.advanceTime(40_000);
         SimulatedRouter publisher = network.getRouter(FLOODFILL_COUNT + FAULTY_RELAY_COUNT);
-        network.getRouters()
-                .subList(0, FLOODFILL_COUNT)
-                .forEach(floodfill ->
-                        unreachableEndpoints.add(floodfill.getContact().endpoint()));
+        disconnectRelays(network, network.getRouters().subList(FLOODFILL_COUNT, publisher.getIndex()));
 
         List<OperationResult> results = new ArrayList<>();
         for (int index = 0; index < 200; index++) {
@@ -52,15 +59,91 @@ class DisconnectedLastRelayTest {
                 .isEmpty();
     }
 
+    @Test
+    void lookupSucceedsAlthoughAllTunnelsEndAtRelaysThatReachNoFloodfill() {
+        SimulatedNetwork network = startNetwork();
+        ServiceIdentity service = network.createService();
+        ServiceRecord record = network.createRecord();
+        DirectoryAssertions.assertSaved(network.getRouter(0), service, record);
+        SimulatedRouter reader = network.getRouter(FLOODFILL_COUNT);
+        DirectoryClient client = createClient(network, reader);
+        List<RecordKey> lastRelayKeys = getLastRelayKeys();
+        disconnectRelays(
+                network,
+                network.getRouters().stream()
+                        .filter(router ->
+                                lastRelayKeys.contains(router.getIdentity().key()))
+                        .toList());
+
+        assertThat(network.awaitResult(callback -> client.lookup(service.address(), callback)))
+                .isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void silentReplicasCauseNoRebuild() {
+        SimulatedNetwork network = startNetwork();
+        ServiceIdentity service = network.createService();
+        DirectoryClient client = createClient(network, network.getRouter(FLOODFILL_COUNT));
+        List<RecordKey> lastRelayKeys = getLastRelayKeys();
+        network.getRouters()
+                .subList(0, FLOODFILL_COUNT)
+                .forEach(floodfill -> floodfill.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
+
+        assertThat(network.awaitResult(callback -> client.lookup(service.address(), callback)))
+                .isInstanceOf(OperationResult.Unavailable.class);
+
+        assertThat(getLastRelayKeys()).containsExactlyInAnyOrderElementsOf(lastRelayKeys);
+    }
+
+    private SimulatedNetwork startNetwork() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(FLOODFILL_COUNT)
+                .relayCount(40)
+                .customizer(new LinkFilter())
+                .start();
+        network.advanceTime(120_000);
+        return network;
+    }
+
+    private DirectoryClient createClient(SimulatedNetwork network, SimulatedRouter router) {
+        DirectoryClient client = router.getNode().createClient("reader");
+        network.advanceTime(5000);
+        assertThat(getLastRelayKeys()).hasSize(PoolKind.CLIENT.getTunnelCount());
+        return client;
+    }
+
+    /** Returns the last relays of the pool that was created last. */
+    private List<RecordKey> getLastRelayKeys() {
+        return pools.get(pools.size() - 1).getAllTunnels().stream()
+                .map(tunnel -> tunnel.getRelayKeys().get(2))
+                .toList();
+    }
+
+    private void disconnectRelays(SimulatedNetwork network, List<SimulatedRouter> relays) {
+        relays.forEach(relay -> faultyIndexes.add(relay.getIndex()));
+        network.getRouters()
+                .subList(0, FLOODFILL_COUNT)
+                .forEach(floodfill ->
+                        unreachableEndpoints.add(floodfill.getContact().endpoint()));
+    }
+
     /** Drops the datagrams of the faulty relays to {@code unreachableEndpoints}. */
     private final class LinkFilter implements NodeCustomizer {
         @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return new Interceptors() {
+                @Override
+                public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
+                    pools.add(pool);
+                    return pool;
+                }
+            };
+        }
+
+        @Override
         public Environment customizeEnvironment(int routerIndex, Environment host) {
-            if (routerIndex < FLOODFILL_COUNT || routerIndex >= FLOODFILL_COUNT + FAULTY_RELAY_COUNT) {
-                return host;
-            }
             Transport transport = (destination, datagram) -> {
-                if (!unreachableEndpoints.contains(destination)) {
+                if (!faultyIndexes.contains(routerIndex) || !unreachableEndpoints.contains(destination)) {
                     host.transport().send(destination, datagram);
                 }
             };
