@@ -37,12 +37,15 @@ final class WorkSolver {
 
     /**
      * Unless {@code priceBits} is already paid, searches for more, because the price may rise until the next attempt arrives. The
-     * margin doubles whenever the price has overtaken a solution, up to a total of {@link #MAX_OVERPAID_BITS}.
+     * margin doubles whenever the price has overtaken a solution, up to a total of {@link #MAX_OVERPAID_BITS}. Overloaded replicas omit
+     * most refusals, so up to that total a paid attempt that has failed counts as overtaken too.
      */
     void solvePrice(int priceBits) {
-        if (priceBits > solvedBits) {
+        boolean mayBeOvertaken = priceBits > 0 && !isSolving() && solvedBits < MAX_OVERPAID_BITS;
+        if (priceBits > solvedBits || mayBeOvertaken) {
             marginBits *= solvedBits > 0 && !isSolving() ? 2 : 1;
-            int offeredBits = Math.max(priceBits + 1, Math.min(priceBits + marginBits, MAX_OVERPAID_BITS));
+            int baseBits = Math.max(priceBits, solvedBits);
+            int offeredBits = Math.max(baseBits + 1, Math.min(baseBits + marginBits, MAX_OVERPAID_BITS));
             targetBits = Math.min(offeredBits, ProofOfWork.MAX_BITS);
             scheduleSlice();
         }
