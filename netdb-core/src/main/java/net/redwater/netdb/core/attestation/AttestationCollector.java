@@ -93,6 +93,13 @@ final class AttestationCollector {
                     .toList();
             attestations.keySet().retainAll(ReplicaSchedule.selectMembers(quorums, newestFirst));
         }
+        Set<Contact> firmSigners = getFirmSigners();
+        attestations
+                .keySet()
+                .retainAll(attestations.keySet().stream()
+                        .sorted(Comparator.comparing(signer -> !firmSigners.contains(signer)))
+                        .limit(ProxyAnswer.MAX_SENT_ATTESTATION_COUNT)
+                        .toList());
         callback.accept(attestations);
     }
 

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -22,6 +24,14 @@ import net.redwater.netdb.core.wire.ByteWriter;
  */
 public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attestation> attestations, byte[] record) {
     private static final int MAX_ATTESTATION_COUNT = 2 * ReplicaGroups.GROUP_SIZE;
+
+    /** The number of attestations that fit into an attachment beside the longest path and the largest record. */
+    static final int MAX_SENT_ATTESTATION_COUNT = (Request.MAX_BLOB_BYTES
+                    - Short.BYTES
+                    - 2
+                    - MerkleTree.MAX_DEPTH * MerkleTree.NODE_BYTES
+                    - SignedRecord.MAX_BYTES)
+            / Attestation.BYTES;
 
     /** Parses {@code attachment}, or throws {@link MalformedMessageException}. */
     public static ProxyAnswer decode(byte[] attachment) {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.exchange;
 
+import java.util.Arrays;
 import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class BlobAssembler {
         for (int index = 0; index < fragmentCount; index++) {
             writer.writeBytes(parts[index]);
         }
+        Arrays.fill(parts, null);
         return writer.toByteArray();
     }
 

@@ -20,6 +20,9 @@ public final class Exchange {
     static final int MAX_RELAYED_REQUESTS = 1024;
     static final int MAX_RELAYED_ATTACHMENTS = 4;
 
+    /** The limit of the replies and attachments that relayed requests hold. Half of it is left to those already admitted. */
+    static final int MAX_RELAYED_BYTES = 16 << 20;
+
     private final Environment environment;
     private final LoadControl loadControl;
     private final byte[] prologue;
@@ -32,6 +35,7 @@ public final class Exchange {
     private final RequestSealer floodfillSealer;
 
     private int relayedRequestCount;
+    private int relayedByteCount;
 
     /** Creates an exchange without a bandwidth limit. */
     public Exchange(
@@ -106,9 +110,9 @@ public final class Exchange {
                 environment, prologue, () -> networkTimeMillis.getAsLong() - backdatingMillis);
     }
 
-    /** Returns whether this router is below its limit of concurrent relayed requests. */
+    /** Returns whether this router is below its limits of concurrent relayed requests and of their memory. */
     public boolean canRelay() {
-        return relayedRequestCount < MAX_RELAYED_REQUESTS;
+        return relayedRequestCount < MAX_RELAYED_REQUESTS && relayedByteCount < MAX_RELAYED_BYTES / 2;
     }
 
     /**
@@ -135,6 +139,18 @@ public final class Exchange {
                         : null,
                 flow,
                 new FanOut.Listener() {
+                    private int retainedByteCount;
+
+                    @Override
+                    public boolean tryRetainBytes(int byteCount) {
+                        if (relayedByteCount + byteCount > MAX_RELAYED_BYTES) {
+                            return false;
+                        }
+                        retainedByteCount += byteCount;
+                        relayedByteCount += byteCount;
+                        return true;
+                    }
+
                     @Override
                     public void handleResult(FanOutResult result) {
                         responseConsumer.accept(result.encode());
@@ -143,6 +159,7 @@ public final class Exchange {
                     @Override
                     public void handleClose() {
                         relayedRequestCount--;
+                        relayedByteCount -= retainedByteCount;
                     }
                 });
         fanOut.start();

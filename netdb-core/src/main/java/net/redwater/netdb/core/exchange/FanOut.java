@@ -62,6 +62,11 @@ final class FanOut implements Cancellable {
     interface Listener {
         void handleResult(FanOutResult result);
 
+        /** Returns whether the fan-out may keep {@code byteCount} further bytes of a target. Otherwise it drops their datagram. */
+        default boolean tryRetainBytes(int byteCount) {
+            return true;
+        }
+
         /** The fan-out holds no more state. */
         default void handleClose() {}
     }
@@ -128,6 +133,10 @@ final class FanOut implements Cancellable {
         FanOutResult.checkReplyLength(
                 reply.ciphertext().length,
                 QueryDatagram.getMaxReplyPayloadBytes(plan.getSealedPayload(query.targetIndex)));
+        byte[] attachment = reply.attachment();
+        if (!listener.tryRetainBytes(reply.ciphertext().length + (attachment == null ? 0 : attachment.length))) {
+            return;
+        }
         replies.add(new FanOutResult.SealedReply(query.targetIndex, reply.ciphertext(), null));
         attachments.handleReply(query, reply, getNowMillis());
         recordReply(query, reply.hasFlag(ReplyDatagram.REFUSED_FLAG));
@@ -143,8 +152,10 @@ final class FanOut implements Cancellable {
     }
 
     void handleAttachment(Query query, BlobFragment fragment) {
-        attachments.handleFragment(query, fragment, getNowMillis());
-        advanceState();
+        if (listener.tryRetainBytes(fragment.data().length)) {
+            attachments.handleFragment(query, fragment, getNowMillis());
+            advanceState();
+        }
     }
 
     void handleUploadRequest(Query query, FragmentRequest request) {

@@ -1,8 +1,11 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.Map;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
+import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -17,6 +20,13 @@ final class ReconciliationHandler {
     /** Leaves room for 16 versions in the first page. */
     private static final int MAX_COVERAGE_BYTES = Request.MAX_BLOB_BYTES - Short.BYTES - 16 * StampedKey.BYTES;
 
+    /** A scan costs far more than its query and its reply, so each peer has a budget, in scans of a full store. A session takes at most two. */
+    private static final double MAX_SCANS_PER_SECOND = 2;
+
+    private static final int MAX_SCAN_BURST = 16;
+    private static final int MAX_PEER_COUNT = 4096;
+    private static final int RETRY_AFTER_MILLIS = 1000;
+
     private final Environment environment;
     private final NetworkParameters parameters;
     private final Placement placement;
@@ -24,6 +34,7 @@ final class ReconciliationHandler {
     private final DiskVerifier diskVerifier;
     private final ReadinessTracker readinessTracker;
     private final long logId;
+    private final Map<Long, LeakyBucket> recentScansByPosition = new BoundedMap<>(MAX_PEER_COUNT);
 
     ReconciliationHandler(
             Environment environment,
@@ -47,6 +58,13 @@ final class ReconciliationHandler {
             return;
         }
         diskVerifier.handleTokens(query.requesterPosition(), query.tokens());
+        long nowMillis = environment.clock().getMonotonicMillis();
+        LeakyBucket recentScans = recentScansByPosition.computeIfAbsent(
+                query.requesterPosition(), unused -> new LeakyBucket(MAX_SCANS_PER_SECOND / 1000, nowMillis));
+        if (recentScans.getLevel(nowMillis) > MAX_SCAN_BURST) {
+            request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS).encode());
+            return;
+        }
         ByteWriter page = new ByteWriter();
         ReconcileQuery.Comparison comparison = query.comparison();
         long cursor = 0;
@@ -58,11 +76,12 @@ final class ReconciliationHandler {
                         readinessTracker.getCoverage().encode(query.window().range(), MAX_COVERAGE_BYTES));
             }
             if (query.digests() != null) {
+                recentScans.addAmount(store.getOccupancy(), nowMillis);
                 BucketDigests digests = query.window().computeDigests(store);
                 comparison = new ReconcileQuery.Comparison(
                         store.getLastSequence(), digests.findDifferences(query.digests()));
             }
-            cursor = listVersions(query, comparison, page);
+            cursor = listVersions(query, comparison, page, recentScans);
         }
         ReconcileReply reply = new ReconcileReply(
                 diskVerifier.createTokens(query.requesterPosition()),
@@ -96,13 +115,18 @@ final class ReconciliationHandler {
     }
 
     /** Fills {@code page}, and returns the sequence number up to which it is complete. */
-    private long listVersions(ReconcileQuery query, ReconcileQuery.Comparison comparison, ByteWriter page) {
+    private long listVersions(
+            ReconcileQuery query, ReconcileQuery.Comparison comparison, ByteWriter page, LeakyBucket recentScans) {
         ReconcileQuery.Window window = query.window();
         // A requester whose clock is too far ahead must see the live versions that it would leave out. Both clocks may
         // be, so a catch-up leaves out nothing (R7).
         long wallTimeMillis = Math.min(
                 window.wallTimeMillis(), environment.clock().getWallTimeMillis() + parameters.maxClockSkewMillis());
+        long nowMillis = environment.clock().getMonotonicMillis();
+        double scansPerEntry =
+                store.getOccupancy() / Math.max(1, store.getRecords().size());
         for (RecordStore.Entry entry : store.getEntriesAfter(query.cursor())) {
+            recentScans.addAmount(scansPerEntry, nowMillis);
             RoutingKey routingKey = entry.version().routingKey();
             boolean isMatched = entry.sequence() <= comparison.sequence()
                     && !BucketDigests.isInBuckets(routingKey, comparison.bucketMask())

@@ -73,6 +73,24 @@ class ExchangeGuardTest {
     }
 
     @Test
+    void relayRefusesRequestsWhileAttachmentsFillItsMemory() {
+        // The fifth target never replies, so each request holds four attachments until its timeout.
+        Endpoint silentEndpoint = network.floodfills.get(4).getEndpoint();
+        network.links.setFilter(datagram -> !datagram.destination().equals(silentEndpoint));
+        Request request = new Request(network.createTargets(5), List.of(), 4, null, false, Request.MAX_TIMEOUT_MILLIS);
+        RequestSealer sealer = network.origin.exchange().createSealer();
+        for (int count = 0; count < Exchange.MAX_RELAYED_BYTES / (2 * 4 * Request.MAX_BLOB_BYTES) + 1; count++) {
+            network.relayRequest(sealer.sealRequest(request).encode(), response -> {});
+        }
+
+        network.scheduler.advanceTime(1000);
+        assertThat(network.relay.exchange().canRelay()).isFalse();
+
+        network.scheduler.advanceTime(Request.MAX_TIMEOUT_MILLIS);
+        assertThat(network.relay.exchange().canRelay()).isTrue();
+    }
+
+    @Test
     void responseOmitsAttachmentsBeyondItsSizeLimit() {
         SealedRequest request = network.origin
                 .exchange()
