@@ -48,6 +48,7 @@ final class ProxiedKey {
     private boolean isRetainedLonger(SignedRecord record, SignedRecord other) {
         NetworkParameters parameters = context.network().parameters();
         return isObsolete(other)
+                && !record.getHeader().isRetiredBy(other.getHeader().version())
                 && !parameters.isRetained(other.getHeader(), getWallMillis())
                 && parameters.isRetained(record.getHeader(), getWallMillis());
     }

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.attestation;
 
 import java.util.Optional;
+import java.util.stream.LongStream;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -46,9 +47,21 @@ record ProxyContext(
         try {
             return Optional.of(validator.validateAuthentic(bytes))
                     .filter(record ->
-                            network.getRoutingKeys(environment.crypto(), record).contains(routingKey));
+                            network.getRoutingKeys(environment.crypto(), record).contains(routingKey)
+                                    || isCurrentRetirement(routingKey, record));
         } catch (InvalidRecordException exception) {
             return Optional.empty();
         }
+    }
+
+    /** Replicas keep a record that retires delegations in every later epoch (R2). */
+    private boolean isCurrentRetirement(RoutingKey routingKey, SignedRecord record) {
+        long nowMillis = environment.clock().getWallTimeMillis();
+        long skewMillis = network.parameters().maxClockSkewMillis();
+        return network.parameters().isObsoleteDelegatedVersion(record.getHeader(), nowMillis)
+                && LongStream.of(nowMillis - 2 * skewMillis, nowMillis, nowMillis + 2 * skewMillis)
+                        .anyMatch(
+                                timeMillis -> network.getRoutingKeyAt(environment.crypto(), record.getKey(), timeMillis)
+                                        .equals(routingKey));
     }
 }

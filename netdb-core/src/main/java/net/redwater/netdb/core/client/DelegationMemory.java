@@ -50,8 +50,7 @@ final class DelegationMemory {
 
     /** Returns whether the identity has seen a record that retires the key which signed {@code record}. */
     boolean isRetired(byte[] slotKey, SignedRecord record) {
-        Delegation delegation = record.getHeader().delegation();
-        return delegation != null && delegation.getMaxVersion() < getMinVersion(slotKey);
+        return record.getHeader().delegation() != null && record.getHeader().isRetiredBy(getMinVersion(slotKey));
     }
 
     long getMinVersion(byte[] slotKey) {

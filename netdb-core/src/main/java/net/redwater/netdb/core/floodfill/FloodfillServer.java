@@ -29,6 +29,7 @@ public final class FloodfillServer implements RequestHandler {
             RequestType.LOOKUP,
             RequestType.STORE,
             RequestType.FLOOD,
+            RequestType.RETIREMENT,
             RequestType.RECONCILE,
             RequestType.FETCH,
             RequestType.MIGRATION,
@@ -86,7 +87,9 @@ public final class FloodfillServer implements RequestHandler {
             case LOOKUP -> replica.lookupHandler.handleLookup(request);
             case ATTEST -> replica.lookupHandler.handleAttest(request);
             case PROXY -> replica.proxyServer.handleRequest(request);
-            case STORE, FLOOD -> replica.storeHandler.handleRequest(request);
+            case STORE -> replica.retirementServer.handleStore(request, replica.storeHandler);
+            case FLOOD -> replica.storeHandler.handleRequest(request);
+            case RETIREMENT -> replica.retirementServer.handleOffer(request);
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
             case MIGRATION -> replica.migration.handleRequest(request);
@@ -175,12 +178,16 @@ public final class FloodfillServer implements RequestHandler {
                 identity.signingKeyPair(),
                 capacity,
                 loadControl::getCongestionMillis);
+        RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
         return new Replica(
                 store,
                 placement,
                 readinessTracker,
                 migration,
-                new LookupHandler(environment, store, readinessTracker, placement, referralPolicy, attester),
+                new LookupHandler(
+                        environment, store, retirements, readinessTracker, placement, referralPolicy, attester),
+                new RetirementServer(
+                        environment, membership, directChannel, loadControl, placement, store, retirements),
                 new ProxyServer(
                         environment,
                         network,
@@ -200,6 +207,7 @@ public final class FloodfillServer implements RequestHandler {
             ReadinessTracker readinessTracker,
             RecordMigration migration,
             LookupHandler lookupHandler,
+            RetirementServer retirementServer,
             ProxyServer proxyServer,
             StoreHandler storeHandler,
             ReconciliationHandler reconciliationHandler) {}

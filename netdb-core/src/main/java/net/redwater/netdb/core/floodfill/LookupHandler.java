@@ -10,16 +10,18 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import org.jspecify.annotations.Nullable;
 
-/** Answers clients and proxies with the stamp of the newest durable record, and offers the record as the attachment. */
+/** Answers clients and proxies with the stamp of the newest durable record, or else of the retirement, and offers the record as the attachment. */
 final class LookupHandler {
     private final Clock clock;
     private final RecordStore store;
+    private final RetirementStore retirements;
     private final ReadinessTracker readinessTracker;
     private final Placement placement;
     private final ReferralPolicy referralPolicy;
@@ -32,6 +34,7 @@ final class LookupHandler {
     LookupHandler(
             Environment environment,
             RecordStore store,
+            RetirementStore retirements,
             ReadinessTracker readinessTracker,
             Placement placement,
             ReferralPolicy referralPolicy,
@@ -39,6 +42,7 @@ final class LookupHandler {
         Metrics metrics = environment.metrics();
         clock = environment.clock();
         this.store = store;
+        this.retirements = retirements;
         this.readinessTracker = readinessTracker;
         this.placement = placement;
         this.referralPolicy = referralPolicy;
@@ -51,7 +55,7 @@ final class LookupHandler {
 
     void handleLookup(IncomingRequest request) {
         LookupQuery query = LookupQuery.decode(request.getPayload());
-        SignedRecord record = store.findRecord(query.routingKey());
+        SignedRecord record = findRecord(query.routingKey());
         Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
         if (referralPolicy.shouldShedLookup(query.routingKey())) {
             request.shedHotKeyQuery();
@@ -72,12 +76,16 @@ final class LookupHandler {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }
-        SignedRecord record = store.findRecord(query.challenge().routingKey());
+        SignedRecord record = findRecord(query.challenge().routingKey());
         Referral referral = referralPolicy.recordAttestQuery(query, request.getSource(), record);
         answerQuery(request, query.toLookupQuery(), record, referral, answer -> {
             attestationCounter.increment();
             return attester.createReply(query.challenge(), answer);
         });
+    }
+
+    private @Nullable SignedRecord findRecord(RoutingKey routingKey) {
+        return retirements.selectRecord(routingKey, store.findRecord(routingKey));
     }
 
     private void answerQuery(
@@ -86,7 +94,8 @@ final class LookupHandler {
             @Nullable SignedRecord record,
             Referral referral,
             Function<DirectoryReply.Answer, byte[]> encoder) {
-        ReadinessTracker.Readiness readiness = readinessTracker.getReadiness(query.routingKey(), record);
+        ReadinessTracker.Readiness readiness =
+                readinessTracker.getReadiness(query.routingKey(), store.findRecord(query.routingKey()));
         // An answer in no group counts for nothing, but gives the reader a last known record.
         if (readiness.groupMask() == 0 && (record == null || !placement.isTableExpired())) {
             notReadyCounter.increment();

@@ -41,7 +41,7 @@ public enum TrafficClass {
             case STORE -> STORE;
             case ATTEST -> ATTESTATION;
             case PROXY -> PROXY;
-            case FLOOD, RECONCILE, FETCH, MIGRATION -> REPLICATION;
+            case FLOOD, RETIREMENT, RECONCILE, FETCH, MIGRATION -> REPLICATION;
             default -> hasAttachment ? DOWNLOAD : CONTROL;
         };
     }

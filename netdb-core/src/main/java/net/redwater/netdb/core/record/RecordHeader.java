@@ -77,6 +77,11 @@ public record RecordHeader(
         return nowMillis >= expiresAtMillis;
     }
 
+    /** Returns whether a delegated key has signed this header, and a record of {@code otherVersion} is above that key's range. */
+    public boolean isRetiredBy(long otherVersion) {
+        return delegation != null && delegation.getMaxVersion() < otherVersion;
+    }
+
     private static long readInteger(ByteReader reader, String fieldName, long minValue) {
         long value = reader.readLong();
         if (value < minValue || value > MAX_INTEGER) {

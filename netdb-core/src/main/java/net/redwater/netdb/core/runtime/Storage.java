@@ -4,7 +4,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Durable key-value tables. Writes to one table are applied in the order of their calls. A router's host repeats a failed write or
- * deletion until it is durable, except a {@link #put} to {@link Table#RECORDS}. Only a stop loses it, or, for {@link Table#RECORDS} and
+ * deletion until it is durable, except a {@link #put} to {@link Table#RECORDS}. Only a stop loses it, or, for {@link Table#RECORDS}, {@link Table#RETIREMENTS} and
  * {@link Table#VERSIONS}, the limit on waiting rows.
  */
 public interface Storage {
@@ -14,6 +14,8 @@ public interface Storage {
         RECORDS,
         /** For which keys {@link #RECORDS} is complete (R7). It must be on the same disk, and be lost or restored with it. */
         REPLICA_STATE,
+        /** The records that a floodfill keeps beyond their retention, because they retire delegations (R2). */
+        RETIREMENTS,
         /** The highest version that each identity has seen or published, under keyed hashes (R2). */
         VERSIONS,
         /** The readers of each restricted service that this router has hosted, under keyed hashes. */

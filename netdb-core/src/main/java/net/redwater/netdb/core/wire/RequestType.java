@@ -12,6 +12,7 @@ public enum RequestType {
     FETCH(5),
     ATTEST(6),
     PROXY(7),
+    RETIREMENT(8),
 
     MIGRATION(15),
     // Membership: 16 to 31.
@@ -67,6 +68,7 @@ public enum RequestType {
                 || this == FETCH
                 || this == ATTEST
                 || this == MIGRATION
+                || this == RETIREMENT
                 || this == DIAL_BACK_FORWARD;
     }
 

@@ -24,6 +24,6 @@ public record SplitStorage(Storage records, Storage state) implements Storage {
     }
 
     private Storage selectStorage(Table table) {
-        return table == Table.RECORDS || table == Table.REPLICA_STATE ? records : state;
+        return table == Table.RECORDS || table == Table.REPLICA_STATE || table == Table.RETIREMENTS ? records : state;
     }
 }

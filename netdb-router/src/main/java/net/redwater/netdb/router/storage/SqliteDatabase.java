@@ -220,7 +220,9 @@ public final class SqliteDatabase implements AutoCloseable {
 
         /** The keys of two tables change with the traffic, so a long failure of the disk would fill the heap with them. */
         private static RetryPolicy getRetryPolicy(Table table) {
-            return table == Table.RECORDS || table == Table.VERSIONS ? RetryPolicy.WITHIN_LIMIT : RetryPolicy.ALWAYS;
+            return table == Table.RECORDS || table == Table.RETIREMENTS || table == Table.VERSIONS
+                    ? RetryPolicy.WITHIN_LIMIT
+                    : RetryPolicy.ALWAYS;
         }
 
         private Consumer<Boolean> createHandler(WriteCallback callback) {

@@ -94,7 +94,8 @@ final class TrafficMonitor {
             case LOOKUP, ATTEST, PROXY -> log.addAmount(TrafficCounter.LOOKUP_BYTES, wireBytes);
             case STORE -> log.addAmount(TrafficCounter.STORE_BYTES, wireBytes);
             case FLOOD -> log.addAmount(TrafficCounter.FLOOD_BYTES, wireBytes);
-            case RECONCILE, FETCH, MIGRATION -> log.addAmount(TrafficCounter.RECONCILIATION_BYTES, wireBytes);
+            case RECONCILE, FETCH, RETIREMENT, MIGRATION ->
+                log.addAmount(TrafficCounter.RECONCILIATION_BYTES, wireBytes);
             default -> {}
         }
     }
