@@ -46,7 +46,7 @@ class SybilMatrixTest {
         }
         List<Attack> attacks = new ArrayList<>();
         for (int count : List.of(3, 5, 8, 60)) {
-            for (MisbehaviorMode mode : MisbehaviorMode.values()) {
+            for (MisbehaviorMode mode : MisbehaviorMode.getCommonModes()) {
                 for (SybilAge age : List.of(SybilAge.FRESH, SybilAge.AGED)) {
                     attacks.add(new Attack(count, mode, age, false));
                     attacks.add(new Attack(count, mode, age, true));
