@@ -73,13 +73,15 @@ final class RetirementServer {
         scheduleTick();
     }
 
-    /** Refuses a publisher's version below the retirement as the record store would have before it deleted that record. */
+    /** Refuses a version of a retired delegation as the record store would have before it deleted that record. */
     void handleStore(IncomingRequest request, RequestHandler storeHandler) {
         StoreQuery query = StoreQuery.decode(request.getPayload());
         SignedRecord retirement = retirements.findRetirement(query.routingKey());
         long highestVersion = Math.max(
                 query.stamp().version(), store.getStamp(query.routingKey()).version());
-        if (retirement != null && highestVersion < getMinVersion(retirement)) {
+        if (retirement != null
+                && Delegation.isDelegatedVersion(query.stamp().version())
+                && highestVersion < getMinVersion(retirement)) {
             request.reply(new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), retirement.getBytes());
         } else {
             storeHandler.handleRequest(request);

@@ -20,6 +20,7 @@ import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -94,6 +95,19 @@ class RetirementTest {
         assertSaved(getUnusedRouter(), usesMasterKey ? service : newerKey, body);
 
         assertFound(getUnusedRouter(), service, body);
+    }
+
+    @Test
+    void retirementIsTheLastRecordSoThatTheNextHostKeepsItsReaders() {
+        SimulatedRouter host = getUnusedRouter();
+        assertSaved(host, newerKey, network.createRecord());
+        assertSaved(host, newerKey, new ServiceRecord(network.createRecord().entryPoints(), Map.of(), List.of()));
+        network.advanceTime(DELETION_MILLIS);
+
+        assertThat(network.awaitResult(callback -> getUnusedRouter()
+                        .getPublisher(newerKey)
+                        .publishService(network.createRecord(), ReaderPolicy.KEEP_RESTRICTION, callback)))
+                .isEqualTo(new OperationResult.Rejected(RejectionReason.READERS_WIDENED));
     }
 
     @Test
