@@ -26,10 +26,15 @@ From reading: `RouterResources` consumes the `first-start` marker before the rou
 which `CatchUpRules.isGapClosed` keeps open while a third of the group is absent. The other 3 are no save quorum, and `RemovalGuard` keeps the absent
 founders for 68 minutes. A first start that fails because `api_listen` is in use consumes the marker too; that was not run.
 
-## Test
-
-`FounderRestartTest.restartBeforeTheFirstTableDoesNotBlockSaves`.
-
 ## Fix
 
-No fix yet.
+The marker is deleted when the router first has a table, before it can acknowledge a record (`RouterNode.runOnFirstTable`). A replica state without a table counts as a first start beside the marker.
+Trusting that state without the marker was not built: a backup of `records.db` from before the founding would then pass for a new disk.
+
+## Tests
+
+`FounderRestartTest.restartBeforeTheFirstTableDoesNotBlockSaves` and `FirstStartMarkerTest`.
+
+## Cost
+
+One fsync moves from the start to the router's thread. A machine image from before the first table contains the marker; the peers' write tokens expose its restore, as before.

@@ -12,6 +12,9 @@ side changes its table, and the others adopt that by ordinary polls. The merge i
 Operators declare a loss of half or more with `[recovery]` in the network file. It names the survivors and a time instead of the lost floodfills, so it is
 short, can stay in the file, and lets a lost floodfill join again.
 
+The manual first said that other routers follow a recovery with 3 survivors. With 3 of 100, 10 simulated routers had not all done so after 300 s, because a poll needs 3 fresh votes among 15. They need the new file then.
+Keeping the peers that replied for the next poll was not built: in any large outage it would lead a router to 3 liars, whom cut-off voters do not oppose.
+
 **Tests.** `SplitTest.threeSidesKeepOneTableAndReportTheSplit` and `minorityStopsAnsweringBeforeItsRemovalAlsoAcrossARestart`;
 `MembershipChangeTest.survivorsServeAgainAfterARecoveryAndLostFloodfillsRejoin`. Two tests of `DepartureTest`, and both scripts, required that a minority removes the majority, and
 were replaced. The replacements find 6 of 6 and 20 of 20 records after the partition.

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.cli.api.ResultPrinter;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.router.config.ContactText;
+import net.redwater.netdb.router.config.NetworkFile;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.Test;
@@ -181,6 +183,30 @@ final class NetdbCommandTest {
                 .assertExitCode(0);
         runCommand("init", "--data-dir", directory, "--network", directory.resolve("second.toml"))
                 .assertBadInput("second.toml", "differs");
+    }
+
+    @Test
+    void initTakesOverTheSeedsOfTheSameNetwork() throws Exception {
+        List<String> contacts = initializeFounders();
+        Path originalFile = directory.resolve("original.toml");
+        Path updatedFile = directory.resolve("updated.toml");
+        runCommand(
+                        "create-network",
+                        "--out",
+                        originalFile,
+                        "--founder",
+                        contacts.get(0),
+                        contacts.get(1),
+                        contacts.get(2))
+                .assertExitCode(0);
+        runCommand("init", "--data-dir", directory, "--network", originalFile).assertExitCode(0);
+        NetworkDefinition original = NetworkFile.read(originalFile);
+        NetworkDefinition updated = original.withSeeds(original.seeds().subList(1, 3));
+        NetworkFile.write(updatedFile, updated);
+
+        runCommand("init", "--data-dir", directory, "--network", updatedFile).assertExitCode(0);
+
+        assertThat(NetworkFile.read(directory.resolve("network.toml"))).isEqualTo(updated);
     }
 
     @Test

@@ -108,6 +108,7 @@ public final class Router implements AutoCloseable {
         socket.setReceiver(node::handleDatagram);
         // The advertised address may be assigned to this host, or removed, at any time.
         socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
+        node.runOnFirstTable(resources::deleteFirstStartMarker);
         node.start(resources.isFirstStart());
         services.start();
         sampler.start();

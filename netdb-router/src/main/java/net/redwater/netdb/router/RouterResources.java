@@ -39,6 +39,7 @@ final class RouterResources implements AutoCloseable {
     /** The most recently opened comes first, which is the order to close them in. */
     private final Deque<AutoCloseable> openResources = new ArrayDeque<>();
 
+    private final DataDirectory directory;
     private final Path directoryPath;
     private final RouterLoop loop;
     private final RouterScheduler scheduler;
@@ -53,6 +54,7 @@ final class RouterResources implements AutoCloseable {
     private final MirroredRow optionsMirror;
 
     RouterResources(DataDirectory directory, Endpoint udpListen) throws IOException {
+        this.directory = directory;
         try {
             addResource(directory.acquireLock());
             CorruptionCheck.renameIfCorrupt(directory.prepareDatabaseFile(RECORD_FILE));
@@ -76,8 +78,7 @@ final class RouterResources implements AutoCloseable {
                     "router-options",
                     stateFile.resolveSibling("options.changes"));
             socket = addResource(loop.bind(udpListen));
-            // Last, so that a start that fails above keeps the marker.
-            firstStart = directory.consumeFirstStartMarker();
+            firstStart = directory.hasFirstStartMarker();
         } catch (IOException | RuntimeException exception) {
             close();
             throw exception;
@@ -86,6 +87,15 @@ final class RouterResources implements AutoCloseable {
 
     boolean isFirstStart() {
         return firstStart;
+    }
+
+    /** A marker that remains is ignored beside a {@code records.db} with a table, and the next run deletes it. */
+    void deleteFirstStartMarker() {
+        try {
+            directory.deleteFirstStartMarker();
+        } catch (IOException exception) {
+            LOG.error("Cannot delete the first-start marker in {}", directoryPath, exception);
+        }
     }
 
     RouterScheduler getScheduler() {

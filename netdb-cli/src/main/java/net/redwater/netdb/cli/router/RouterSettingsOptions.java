@@ -60,6 +60,7 @@ final class RouterSettingsOptions {
     /**
      * Creates the files that {@code directory} lacks, so that the same command can be repeated. An option or network
      * that contradicts an existing file is refused; it is neither ignored nor written over the operator's edits.
+     * Other seeds contradict nothing, and replace the stored ones.
      */
     void initializeDirectory(DataDirectory directory, @Nullable Path networkFile) throws IOException {
         NetworkDefinition network = networkFile == null ? null : NetworkFile.read(networkFile);
@@ -84,9 +85,15 @@ final class RouterSettingsOptions {
         }
         if (Files.notExists(directory.getNetworkFile())) {
             NetworkFile.write(directory.getNetworkFile(), network);
-        } else if (!directory.readNetwork().equals(network)) {
+            return;
+        }
+        NetworkDefinition stored = directory.readNetwork();
+        if (!stored.withSeeds(network.seeds()).equals(network)) {
             throw new IllegalArgumentException("--network " + networkFile + " differs from "
                     + directory.getNetworkFile() + "; replace that file, or use another data directory");
+        }
+        if (!stored.equals(network)) {
+            NetworkFile.replaceSeeds(directory.getNetworkFile(), network.seeds());
         }
     }
 

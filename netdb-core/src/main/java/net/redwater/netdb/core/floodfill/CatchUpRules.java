@@ -120,7 +120,7 @@ final class CatchUpRules {
      * so only the host can tell a founder's new disk from an erased one.
      *
      * @param hasRows whether the disk has a record or a replica state
-     * @param isFoundersFirstStart whether the identity has never run, and is in the table with which it starts
+     * @param isFoundersFirstStart whether the identity has never had a table, and is in the table with which it starts
      */
     static boolean isDiskErased(boolean hasRows, boolean isFoundersFirstStart) {
         return !hasRows && !isFoundersFirstStart;

@@ -64,7 +64,7 @@ public final class FloodfillServer implements RequestHandler {
         this.maxRecordCount = maxRecordCount;
     }
 
-    /** {@code isFirstStart} is the host's evidence that this identity has never run. */
+    /** {@code isFirstStart} is the host's evidence that this identity has never had a table. */
     public void start(boolean isFirstStart) {
         hasRunBefore = !isFirstStart;
         boolean isFoundersFirstStart = isFirstStart && membership.getTable().contains(identity.key());

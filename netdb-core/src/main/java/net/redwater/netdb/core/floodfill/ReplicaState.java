@@ -51,11 +51,16 @@ final class ReplicaState {
         damaged = store.hasDamagedRows()
                 || CatchUpRules.isDiskErased(
                         !rows.isEmpty() || !store.getRecords().isEmpty(), isFoundersFirstStart);
-        firstStart =
-                isFoundersFirstStart && rows.isEmpty() && store.getRecords().isEmpty();
         rows.forEach(this::loadRow);
+        // A run that had no table has stored only the verdict below.
+        firstStart = isFoundersFirstStart
+                && !damaged
+                && writeCounter == 0
+                && ranges.isEmpty()
+                && store.getRecords().isEmpty();
         if (rows.isEmpty()) {
-            // Stores the verdict, because the next start is no first one, and may find records that were flooded since.
+            // Stores the verdict, because the next start may be no first one, and may find records that were flooded
+            // since.
             environment
                     .storage()
                     .put(

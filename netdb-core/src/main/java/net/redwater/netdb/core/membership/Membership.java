@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -130,7 +131,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 backupHolder::hasBackup,
                 clockVerifier::handlePollComparison,
                 this::handlePollResult);
-        enrollment = new Enrollment(context, local, store);
+        enrollment = new Enrollment(context, local, store, this::reconcileState);
     }
 
     /** Loads the stored state and starts polling. A router that its table lists is opted in without being asked. */
@@ -244,6 +245,13 @@ public final class Membership implements MembershipView, RequestHandler {
         if (!local.lacksTable() && local.hasLostMembers()) {
             return "The network file's recovery is ignored, because the floodfill table has fewer than "
                     + NetworkRecovery.MIN_SURVIVOR_COUNT + " of its survivors.";
+        }
+        NetworkRecovery recovery = context.network().recovery();
+        if (recovery != null
+                && recovery.timeMillis()
+                        > context.getWallMillis() + context.getParameters().maxClockSkewMillis()) {
+            return "The time of the network file's recovery is " + Instant.ofEpochMilli(recovery.timeMillis())
+                    + ", expected a past time in UTC. No floodfill can join until then.";
         }
         return (isMaintaining() ? local.isDegraded() : votersDegraded)
                 ? "The network is split, or too many floodfills are down or have opted out, so publishes can fail."
@@ -380,6 +388,7 @@ public final class Membership implements MembershipView, RequestHandler {
             case GET_ANNOUNCEMENTS ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
             case CHECK_LOSS -> dispatchToMaintainer(request, active -> active.handleLossCheck(request, reader));
+            case GET_AGE -> dispatchToMaintainer(request, active -> active.handleAgeQuery(request, reader));
             case ANNOUNCE -> dispatchToMaintainer(request, active -> active.handleAnnouncement(request, reader));
             case PROBE_INDIRECTLY ->
                 dispatchToMaintainer(

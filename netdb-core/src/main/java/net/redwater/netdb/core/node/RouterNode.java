@@ -1,9 +1,11 @@
 package net.redwater.netdb.core.node;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
@@ -143,8 +145,8 @@ public final class RouterNode {
     }
 
     /**
-     * Starts the timers. {@code isFirstStart} must be true only if the identity has never run: it lets a founder count its empty
-     * record store as complete (R7).
+     * Starts the timers. {@code isFirstStart} must be true only if the identity has never {@link #runOnFirstTable had a table}:
+     * it lets a founder count its empty record store as complete (R7).
      */
     public void start(boolean isFirstStart) {
         tunnelManager.start();
@@ -161,6 +163,16 @@ public final class RouterNode {
             membership.reportRecordLoss();
         }
         presence.start();
+    }
+
+    /** Runs {@code task} once, when this router has a table and before it acknowledges any record. Call it before {@link #start}. */
+    public void runOnFirstTable(Runnable task) {
+        Queue<Runnable> pendingTasks = new ArrayDeque<>(List.of(task));
+        membership.addListener(() -> {
+            if (!pendingTasks.isEmpty() && membership.isReadable()) {
+                pendingTasks.remove().run();
+            }
+        });
     }
 
     public void handleDatagram(Endpoint source, byte[] datagram) {

@@ -32,6 +32,10 @@ public record NetworkDefinition(
         this(parameters, epochSchedule, founders, seeds, null);
     }
 
+    public NetworkDefinition withSeeds(List<Contact> newSeeds) {
+        return new NetworkDefinition(parameters, epochSchedule, founders, newSeeds, recovery);
+    }
+
     public RoutingKey getRoutingKey(CryptoSuite crypto, RecordKey key, long epoch) {
         return RoutingKey.derive(crypto, parameters.networkId(), key, epoch);
     }

@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
-import net.redwater.netdb.testing.KnownIssue;
+import net.redwater.netdb.core.wire.ByteWriter;
 import org.junit.jupiter.api.Test;
 
 class JoinTest {
@@ -166,7 +167,6 @@ class JoinTest {
     }
 
     @Test
-    @KnownIssue(bug = "30", failure = "entry after the return")
     void removedFloodfillReturnsWithItsAgeFromItsIdentityAlone() {
         MembershipRouter floodfill = establishFloodfill();
 
@@ -174,12 +174,61 @@ class JoinTest {
     }
 
     @Test
-    @KnownIssue(bug = "31", failure = "entry after the return")
     void removedFloodfillReturnsWithItsAgeAfterMostOthersHaveJoined() {
         assertReturnsWithItsAge(establishFloodfill(), () -> {
             IntStream.range(0, 24).forEach(index -> cluster.addRouter().start().optIn());
             cluster.waitForAgreement(32, ESTABLISHMENT_MILLIS + 10_000);
         });
+    }
+
+    @Test
+    void removedFloodfillReturnsWithItsAgeFromItsIdentityAloneAfterTwoWavesOfVolunteers() {
+        MembershipRouter floodfill = establishFloodfill();
+        assertReturnsWithItsAge(floodfill, () -> {
+            floodfill.getStoredRows().clear();
+            for (int tableSize : List.of(24, 40)) {
+                IntStream.range(0, 16)
+                        .forEach(index -> cluster.addRouter().start().optIn());
+                cluster.waitForAgreement(tableSize, ESTABLISHMENT_MILLIS + 10_000);
+            }
+        });
+    }
+
+    @Test
+    void removedFounderReturnsWithItsAgeOnTheDatabaseOfAnotherIdentity() {
+        MembershipRouter founder = cluster.getRouter(5);
+        Floodfill expected = observer.findEntry(founder);
+        founder.crash();
+        cluster.waitForAgreement(7, 110_000);
+        MembershipRouter other = cluster.getRouter(9).optIn();
+        cluster.advanceTime(5000);
+        other.crash();
+        founder.getStoredRows().clear();
+        founder.getStoredRows().putAll(other.getStoredRows());
+
+        founder.start(Membership::recordRestart).optIn();
+
+        cluster.waitForAgreement(8, MembershipCluster.RETURN_MILLIS + 2000);
+        assertThat(observer.findEntry(founder)).isEqualTo(expected);
+    }
+
+    @Test
+    void falseAgeFromAMinorityOfTheOlderFloodfillsIsRefusedAndBlocksNoOne() {
+        IntStream.range(0, 16).forEach(index -> cluster.addRouter().start().optIn());
+        cluster.waitForAgreement(24, ESTABLISHMENT_MILLIS + 10_000);
+        cluster.getRouters(4, 8).forEach(MembershipRouter::crash);
+        cluster.waitForAgreement(20, 110_000);
+        long wallMillis = cluster.getWallMillis();
+        byte[] falseAge = new ByteWriter().writeLong(wallMillis - 1_000_000_000).toByteArray();
+        cluster.getRouters(0, 3)
+                .forEach(liar ->
+                        liar.overrideHandler(request -> request.reply(falseAge, null), MembershipMessage.GET_AGE));
+
+        MembershipRouter volunteer =
+                cluster.addRouter().start(Membership::recordRestart).optIn();
+
+        cluster.waitForAgreement(21, ESTABLISHMENT_MILLIS + 70_000);
+        assertThat(observer.findEntry(volunteer).optInTimeMillis()).isGreaterThan(wallMillis + 2000);
     }
 
     private void assertReturnsWithItsAge(MembershipRouter floodfill, Runnable afterRemoval) {

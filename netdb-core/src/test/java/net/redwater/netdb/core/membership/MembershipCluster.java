@@ -129,6 +129,10 @@ final class MembershipCluster {
 
     /** Adds a recovery to the network file, which a router reads at its next start. */
     void declareSurvivors(List<MembershipRouter> survivors) {
+        declareSurvivors(survivors, getWallMillis());
+    }
+
+    void declareSurvivors(List<MembershipRouter> survivors, long timeMillis) {
         Set<RecordKey> keys =
                 survivors.stream().map(router -> router.getIdentity().key()).collect(Collectors.toSet());
         definition = new NetworkDefinition(
@@ -136,7 +140,12 @@ final class MembershipCluster {
                 definition.epochSchedule(),
                 definition.founders(),
                 definition.seeds(),
-                new NetworkRecovery(getWallMillis(), keys));
+                new NetworkRecovery(timeMillis, keys));
+    }
+
+    void replaceSeeds(List<MembershipRouter> seeds) {
+        definition = definition.withSeeds(
+                seeds.stream().map(MembershipRouter::getContact).toList());
     }
 
     void healPartition() {

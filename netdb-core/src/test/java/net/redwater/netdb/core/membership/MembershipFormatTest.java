@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
@@ -8,7 +9,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -39,6 +42,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.junit.jupiter.api.Test;
 
 class MembershipFormatTest {
     private static final CryptoSuite CRYPTO = new StandardCryptoSuite();
@@ -160,5 +164,23 @@ class MembershipFormatTest {
                     new Member(new Floodfill(new Contact(key, key.toByteArray(), endpoint), value), value));
         }
         return new Roster(CRYPTO, List.copyOf(members.values()));
+    }
+
+    @Test
+    void rosterOverTheMemberLimitIsMalformed() {
+        ByteWriter writer = new ByteWriter();
+        IntConsumer writeMember = index -> new Member(
+                        new Floodfill(
+                                new Contact(new RecordKey(index, 0, 0, 0), new byte[32], Endpoint.ofIpv4(1, 1)), 0),
+                        0)
+                .write(writer);
+        IntStream.range(0, Roster.MAX_MEMBER_COUNT).forEach(writeMember);
+        assertThat(Roster.decodeMembers(writer.toByteArray())).hasSize(Roster.MAX_MEMBER_COUNT);
+
+        writeMember.accept(Roster.MAX_MEMBER_COUNT);
+
+        assertThatThrownBy(() -> Roster.decodeMembers(writer.toByteArray()))
+                .isInstanceOf(MalformedMessageException.class)
+                .hasMessageContaining("member count");
     }
 }

@@ -160,6 +160,24 @@ class RosterBackupTest {
         cluster.waitForAgreement(7, 15_000);
     }
 
+    @Test
+    void recoveryWithOnlyFoundersIsNotUndoneByTheirBackups() {
+        admitVolunteers(3, 7);
+        cluster.getRouters(3, 7).forEach(MembershipRouter::crash);
+        cluster.advanceTime(30_000);
+        cluster.declareSurvivors(founders);
+
+        founders.forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(3, 20_000);
+        cluster.assertThroughout(
+                60_000,
+                router -> assertThat(
+                                router.isOperational() && router.getFloodfills().size() == 3)
+                        .isTrue());
+        assertThat(founders).allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0);
+    }
+
     private List<byte[]> getBackups() {
         return holder.getStoredRows().entrySet().stream()
                 .filter(row -> row.getKey()[0] == 'b')

@@ -291,4 +291,42 @@ class SplitTest {
                 90_000);
         cluster.waitForAgreement(founderCount, 5000);
     }
+
+    @Test
+    void recoveryWithAFutureTimeIsReported() {
+        MembershipCluster cluster = MembershipCluster.start(5, 0);
+        cluster.getRouters(3, 5).forEach(MembershipRouter::crash);
+        cluster.declareSurvivors(cluster.getRouters(0, 3), cluster.getWallMillis() + 120_000);
+
+        cluster.getRouters(0, 3).forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(3, 5000);
+        assertThat(cluster.getRouter(0).getMembership().findProblem()).contains("expected a past time in UTC");
+        cluster.waitUntilAll(router -> router.getMembership().findProblem() == null, 120_000);
+    }
+
+    @Test
+    void routersWithTheNewFileFollowARecoveryWithThreeSurvivorsOfAHundred() {
+        MembershipCluster cluster = MembershipCluster.start(100, 10);
+        cluster.getRouters(0, 97).forEach(MembershipRouter::crash);
+        cluster.advanceTime(150_000);
+        cluster.declareSurvivors(cluster.getRouters(97, 100));
+        cluster.replaceSeeds(cluster.getRouters(97, 100));
+
+        cluster.getRouters(97, 110).forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(3, 5000);
+    }
+
+    @Test
+    void routersFollowARecoveryWithAFifthOfTheFloodfillsWithinAMinute() {
+        MembershipCluster cluster = MembershipCluster.start(100, 10);
+        cluster.getRouters(0, 80).forEach(MembershipRouter::crash);
+        cluster.advanceTime(150_000);
+        cluster.declareSurvivors(cluster.getRouters(80, 100));
+
+        cluster.getRouters(80, 100).forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(20, 60_000);
+    }
 }

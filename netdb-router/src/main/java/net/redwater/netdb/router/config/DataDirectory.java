@@ -53,21 +53,27 @@ public final class DataDirectory {
     }
 
     /**
-     * Durably removes the marker that was created with the identity key, and returns whether it proved that the identity has never
-     * run. The marker names the router key, so it says nothing about an {@code identity.key} that was restored over the new one.
+     * Returns whether the marker that was created with the identity key proves that the identity has never had a floodfill table. The
+     * marker names the router key, so it says nothing about an {@code identity.key} that was restored over the new one.
      */
-    public boolean consumeFirstStartMarker() throws IOException {
+    public boolean hasFirstStartMarker() throws IOException {
         Path file = path.resolve(FIRST_START_FILE);
-        if (Files.notExists(file)) {
-            return false;
+        return Files.exists(file)
+                && Files.readString(file, StandardCharsets.ISO_8859_1)
+                        .strip()
+                        .equals(loadIdentity().key().toString());
+    }
+
+    /** Durably removes the first-start marker, if it exists. */
+    public void deleteFirstStartMarker() throws IOException {
+        Path file = path.resolve(FIRST_START_FILE);
+        if (Files.exists(file)) {
+            // A power loss may undo the deletion, but not a truncation that was synced.
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                channel.truncate(0).force(true);
+            }
+            Files.delete(file);
         }
-        String markedKey = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-        // A power loss may undo the deletion, but not a truncation that was synced.
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.truncate(0).force(true);
-        }
-        Files.delete(file);
-        return markedKey.equals(loadIdentity().key().toString());
     }
 
     /** Reserves the directory until the result is closed, or throws if another router uses it. */

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
@@ -30,9 +32,19 @@ public final class NetworkFile {
      * @throws IllegalArgumentException if {@link #read} would refuse {@code network}
      */
     public static void write(Path file, NetworkDefinition network) throws IOException {
+        PrivateFiles.createPublicFile(file, formatValidDefinition(file, network));
+    }
+
+    /** Atomically replaces the seeds in {@code file}. */
+    public static void replaceSeeds(Path file, List<Contact> seeds) throws IOException {
+        PrivateFiles.replacePublicFile(
+                file, formatValidDefinition(file, read(file).withSeeds(seeds)));
+    }
+
+    private static String formatValidDefinition(Path file, NetworkDefinition network) {
         String text = formatDefinition(network);
         TomlFile.parse(file.toString(), text, NetworkFileMapper::mapDefinition);
-        PrivateFiles.createPublicFile(file, text);
+        return text;
     }
 
     static String formatDefinition(NetworkDefinition network) {

@@ -48,11 +48,16 @@ public final class PrivateFiles {
 
     /** Durably creates or replaces a file with mode 0600. */
     public static void replaceFile(Path file, String text) throws IOException {
-        writeFile(
-                file,
-                text,
-                "rw-------",
-                (source, target) -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+        writeFile(file, text, "rw-------", PrivateFiles::moveFile);
+    }
+
+    /** Like {@link #replaceFile}, for a file without secrets, whose mode the umask decides. */
+    static void replacePublicFile(Path file, String text) throws IOException {
+        writeFile(file, text, "rw-rw-rw-", PrivateFiles::moveFile);
+    }
+
+    private static void moveFile(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static void writeFile(Path file, String text, String permissions, FileInstaller installer)

@@ -57,11 +57,12 @@ class DataDirectoryTest {
 
     @Test
     void provesTheFirstStartOnlyOnce() throws IOException {
-        assertThat(directory.consumeFirstStartMarker()).isTrue();
+        assertThat(directory.hasFirstStartMarker()).isTrue();
 
+        directory.deleteFirstStartMarker();
         directory.initialize(DEFAULTS);
 
-        assertThat(directory.consumeFirstStartMarker()).isFalse();
+        assertThat(directory.hasFirstStartMarker()).isFalse();
     }
 
     @Test
@@ -70,7 +71,7 @@ class DataDirectoryTest {
 
         Files.write(path.resolve("identity.key"), Files.readAllBytes(backup.resolve("identity.key")));
 
-        assertThat(directory.consumeFirstStartMarker()).isFalse();
+        assertThat(directory.hasFirstStartMarker()).isFalse();
     }
 
     @Test

@@ -79,7 +79,7 @@ public final class RouterMachine {
         return instance == null || instance.process().isPaused() ? null : instance;
     }
 
-    /** Declares that an earlier host process has run this router, so that its next start is no first one. */
+    /** Declares that this router has had a table, so that its next start is no first one. */
     void markStarted() {
         hasStarted = true;
     }
@@ -100,8 +100,8 @@ public final class RouterMachine {
             misbehavior.setNode(node);
         }
         initializer.accept(node);
+        node.runOnFirstTable(this::markStarted);
         node.start(!hasStarted);
-        hasStarted = true;
         instance = new Instance(process, node, node.createClient(CLIENT_IDENTITY_NAME));
         return instance;
     }

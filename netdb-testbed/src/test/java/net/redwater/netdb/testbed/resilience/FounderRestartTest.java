@@ -4,7 +4,6 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSa
 
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Most founders can start a network, even if one of them has already run alone. */
@@ -18,7 +17,6 @@ class FounderRestartTest {
     }
 
     @Test
-    @KnownIssue(bug = "105", failure = "too few replicas answered")
     void restartBeforeTheFirstTableDoesNotBlockSaves() {
         network.getRouter(0).start();
         network.advanceTime(2000);

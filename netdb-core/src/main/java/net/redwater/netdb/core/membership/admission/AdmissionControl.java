@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import net.redwater.netdb.core.collection.BoundedMap;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class AdmissionControl {
 
     private final MembershipContext context;
     private final AdmissionPolicy policy;
+    private final AgeVerifier ageVerifier;
     private final CandidateRegistry candidates;
     private final Prober prober;
     private final Set<Long> probedMemberIds = new HashSet<>();
@@ -37,7 +41,12 @@ public final class AdmissionControl {
     private final Map<Long, Contact> unknownAgeContacts = new BoundedMap<>(MAX_UNKNOWN_AGE_COUNT);
 
     public AdmissionControl(
-            MembershipContext context, AdmissionPolicy policy, CandidateRegistry candidates, Prober prober) {
+            MembershipContext context,
+            AdmissionPolicy policy,
+            AgeVerifier ageVerifier,
+            CandidateRegistry candidates,
+            Prober prober) {
+        this.ageVerifier = ageVerifier;
         this.context = context;
         this.policy = policy;
         this.candidates = candidates;
@@ -61,23 +70,51 @@ public final class AdmissionControl {
         }
         AdmissionVerdict verdict = evaluateAnnouncement(announcement, source);
         if (verdict == AdmissionVerdict.PROBING) {
-            probeAnnouncer(announcement, source, () -> {
-                if (candidates.hasCapacityFor(announcement.member())) {
-                    candidates.addCandidate(announcement);
-                }
-            });
+            probeAnnouncer(announcement, source, () -> addCandidate(announcement));
         } else if (verdict != AdmissionVerdict.ADMITTED) {
             context.incrementCounter(
                     "membership_refused_announcements", "Announcements that were invalid or over a limit.");
         }
         Contact contact = announcement.member().getContact();
         if (verdict == AdmissionVerdict.UNKNOWN_AGE
-                && !contact.equals(unknownAgeContacts.get(contact.getPosition()))
+                && (ageVerifier.mayHaveMissedRemoval(announcement.member())
+                        || !contact.equals(unknownAgeContacts.get(contact.getPosition())))
                 && hasProbeSlot(source)
                 && isAuthentic(announcement)) {
-            probeAnnouncer(announcement, source, () -> unknownAgeContacts.put(contact.getPosition(), contact));
+            probeAnnouncer(announcement, source, () -> handleUnknownAge(announcement));
         }
         return verdict;
+    }
+
+    public void handleAgeQuery(IncomingRequest request, ByteReader reader) {
+        RecordKey routerKey = RecordKey.read(reader);
+        reader.requireEnd();
+        AgeQuery.sendReply(
+                request,
+                policy.findKnownEntries(routerKey).stream()
+                        .mapToLong(Member::getOptInMillis)
+                        .min());
+    }
+
+    /** Runs when the announcer has answered the probe. Its announcement holds a probe slot until the witnesses have replied too. */
+    private void handleUnknownAge(Announcement announcement) {
+        Member member = announcement.member();
+        unknownAgeContacts.put(member.getPosition(), member.getContact());
+        if (ageVerifier.mayHaveMissedRemoval(member)) {
+            probedMemberIds.add(announcement.memberId());
+            ageVerifier.verifyAge(member, verified -> {
+                probedMemberIds.remove(announcement.memberId());
+                if (verified && policy.evaluateMember(member, true) == AdmissionVerdict.PROBING) {
+                    addCandidate(announcement);
+                }
+            });
+        }
+    }
+
+    private void addCandidate(Announcement announcement) {
+        if (candidates.hasCapacityFor(announcement.member())) {
+            candidates.addCandidate(announcement);
+        }
     }
 
     private AdmissionVerdict evaluateAnnouncement(Announcement announcement, @Nullable Endpoint source) {
@@ -86,7 +123,7 @@ public final class AdmissionControl {
                 .isPermitted(announcement.member().getContact().endpoint())) {
             return AdmissionVerdict.INVALID;
         }
-        AdmissionVerdict verdict = policy.evaluateMember(announcement.member());
+        AdmissionVerdict verdict = policy.evaluateMember(announcement.member(), false);
         if (verdict != AdmissionVerdict.PROBING) {
             return verdict;
         }

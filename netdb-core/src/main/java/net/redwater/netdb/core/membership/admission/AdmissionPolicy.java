@@ -1,15 +1,18 @@
 package net.redwater.netdb.core.membership.admission;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.record.RecordKey;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the times in an announced entry. Age decides seniority, so it is accepted only from first-hand knowledge. */
+/** Checks the times in an announced entry. Age decides seniority, so it is never taken from the announcer alone. */
 public final class AdmissionPolicy {
     private final MembershipContext context;
     private final LocalRoster local;
@@ -26,8 +29,12 @@ public final class AdmissionPolicy {
         founders = context.getFounders();
     }
 
-    /** Returns the final verdict on {@code member}, or {@code PROBING} if it depends on a signature and a probe. */
-    AdmissionVerdict evaluateMember(Member member) {
+    /**
+     * Returns the final verdict on {@code member}, or {@code PROBING} if it depends on a signature and a probe.
+     *
+     * @param ageVerified whether an {@link AgeVerifier} has confirmed the opt-in time
+     */
+    AdmissionVerdict evaluateMember(Member member, boolean ageVerified) {
         Member listed = local.getRoster().findMember(member.getPosition());
         Member candidate = candidates.findMember(member.getPosition());
         if (member.equals(candidate) || (candidate == null && member.equals(listed))) {
@@ -39,7 +46,7 @@ public final class AdmissionPolicy {
         if (member.hasSameTimes(listed)) {
             return AdmissionVerdict.PROBING;
         }
-        OptionalLong probationEnd = findProbationEnd(member, listed, candidate);
+        OptionalLong probationEnd = findProbationEnd(member, ageVerified);
         if (probationEnd.isEmpty()) {
             return AdmissionVerdict.UNKNOWN_AGE;
         }
@@ -49,17 +56,28 @@ public final class AdmissionPolicy {
     }
 
     /** Returns the earliest activation that the claimed opt-in time allows, or nothing if that time is not credible. */
-    private OptionalLong findProbationEnd(Member member, @Nullable Member listed, @Nullable Member candidate) {
+    private OptionalLong findProbationEnd(Member member, boolean ageVerified) {
         long endMillis = member.getOptInMillis() + context.getParameters().probationMillis();
-        long position = member.getPosition();
-        for (Member known :
-                Arrays.asList(founders.findMember(position), listed, formerMembers.findMember(position), candidate)) {
-            if (known != null && !hasOtherKey(known, member) && known.getOptInMillis() == member.getOptInMillis()) {
+        for (Member known : findKnownEntries(member.getKey())) {
+            if (known.getOptInMillis() == member.getOptInMillis()) {
                 return OptionalLong.of(Math.min(endMillis, known.activationMillis()));
             }
         }
         boolean aboutNow = Math.abs(context.getWallMillis() - member.getOptInMillis()) <= getToleranceMillis();
-        return aboutNow ? OptionalLong.of(endMillis) : OptionalLong.empty();
+        return aboutNow || ageVerified ? OptionalLong.of(endMillis) : OptionalLong.empty();
+    }
+
+    /** Returns the entries of {@code routerKey} whose times this floodfill has verified. */
+    List<Member> findKnownEntries(RecordKey routerKey) {
+        long position = routerKey.getPosition();
+        return Stream.of(
+                        founders.findMember(position),
+                        local.getRoster().findMember(position),
+                        formerMembers.findMember(position),
+                        candidates.findMember(position))
+                .filter(Objects::nonNull)
+                .filter(known -> known.getKey().equals(routerKey))
+                .toList();
     }
 
     private boolean isActivationValid(long activationMillis, long probationEndMillis) {

@@ -1,5 +1,8 @@
 package net.redwater.netdb.core.membership.admission;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
@@ -8,6 +11,7 @@ import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -32,6 +36,7 @@ public final class Enrollment {
     private final MembershipContext context;
     private final LocalRoster local;
     private final MembershipStore store;
+    private final Runnable ageListener;
     private @Nullable Endpoint requestedEndpoint;
     private @Nullable Member entry;
     private @Nullable Announcer announcer;
@@ -39,8 +44,11 @@ public final class Enrollment {
     private long entryId;
     private boolean optedOut;
     private boolean entryUnsaved;
+    private boolean ageQueryPending;
 
-    public Enrollment(MembershipContext context, LocalRoster local, MembershipStore store) {
+    /** {@code ageListener} runs when a query for this router's own age has ended, so that the entry can be reconciled. */
+    public Enrollment(MembershipContext context, LocalRoster local, MembershipStore store, Runnable ageListener) {
+        this.ageListener = ageListener;
         this.context = context;
         this.local = local;
         this.store = store;
@@ -48,9 +56,12 @@ public final class Enrollment {
 
     public void load() {
         for (StoredEntry stored : store.load(MembershipStore.RowKind.OWN_ENTRY, StoredEntry::decode)) {
-            entry = stored.member();
-            entryId = entry.computeId(context.getCrypto());
-            optedOut |= stored.optedOut() && requestedEndpoint == null;
+            // The database may be from a run with another identity.
+            if (stored.member().getKey().equals(context.identity().key())) {
+                entry = stored.member();
+                entryId = entry.computeId(context.getCrypto());
+                optedOut |= stored.optedOut() && requestedEndpoint == null;
+            }
         }
     }
 
@@ -109,8 +120,12 @@ public final class Enrollment {
         }
         if (!isOptedIn()) {
             stopAnnouncing();
+        } else if (entry == null && local.isFresh() && local.hasRunBefore()) {
+            recoverAge();
         } else if (local.isFresh() || hasMoved(listed)) {
-            Member desired = listed == null ? scheduleActivation(entry == null ? createEntry() : entry) : listed;
+            Member desired = listed == null
+                    ? scheduleActivation(entry == null ? createEntry(context.getWallMillis()) : entry)
+                    : listed;
             if (requestedEndpoint != null) {
                 desired = desired.withContact(Contact.of(context.identity(), requestedEndpoint));
             }
@@ -123,6 +138,35 @@ public final class Enrollment {
                 announcer.sendAnnouncement();
             }
         }
+    }
+
+    /** The entry may have been lost with the disk. Liars gain little by a false time, whose refusal starts a new probation. */
+    private void recoverAge() {
+        if (ageQueryPending || local.getTable().size() == 0) {
+            return;
+        }
+        FloodfillTable table = local.getTable();
+        List<Contact> seniors = table.drawContacts(
+                context.environment().random(), AgeQuery.MAX_PEER_COUNT, peer -> table.isSenior(peer.getPosition()));
+        ageQueryPending = true;
+        AgeQuery.sendQuery(context, seniors, context.identity().key(), times -> {
+            ageQueryPending = false;
+            if (entry == null && requestedEndpoint != null && !times.isEmpty()) {
+                Member founder =
+                        context.getFounders().findMember(context.identity().key());
+                setEntry(founder == null ? createEntry(selectOptInMillis(times)) : founder);
+                ageListener.run();
+            }
+        });
+    }
+
+    /** Returns the past time that most of the peers report, if at least two do, and else the present. */
+    private long selectOptInMillis(List<Long> times) {
+        long wallMillis = context.getWallMillis();
+        return times.stream()
+                .filter(millis -> millis >= 0 && millis < wallMillis && Collections.frequency(times, millis) >= 2)
+                .max(Comparator.comparingInt(millis -> Collections.frequency(times, millis)))
+                .orElse(wallMillis);
     }
 
     /** If most floodfills have moved, no poll succeeds until they have announced it. An address change alters no replica group. */
@@ -142,15 +186,15 @@ public final class Enrollment {
                 : new Member(member.floodfill(), SlotSchedule.getEarliestActivationMillis(nowMillis));
     }
 
-    private Member createEntry() {
+    private Member createEntry(long optInMillis) {
         Contact contact = entry == null
                 ? Contact.of(context.identity(), Objects.requireNonNull(requestedEndpoint))
                 : entry.getContact();
-        long wallMillis = context.getWallMillis();
+
         long probationEndMillis =
-                SlotSchedule.roundUpToSlot(wallMillis + context.getParameters().probationMillis());
+                SlotSchedule.roundUpToSlot(optInMillis + context.getParameters().probationMillis());
         return new Member(
-                new Floodfill(contact, wallMillis),
+                new Floodfill(contact, optInMillis),
                 Math.max(probationEndMillis, SlotSchedule.getEarliestActivationMillis(context.getSlotClockMillis())));
     }
 
@@ -162,7 +206,7 @@ public final class Enrollment {
     private void restartProbation() {
         stopAnnouncing();
         if (local.isFresh() && local.getRoster().findMember(context.identity().key()) == null) {
-            setEntry(createEntry());
+            setEntry(createEntry(context.getWallMillis()));
             reconcileEntry();
         }
     }

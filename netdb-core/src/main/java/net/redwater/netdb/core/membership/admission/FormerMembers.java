@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.MembershipContext;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers removed members, so that one that returns soon keeps its age. */
 public final class FormerMembers {
-    private static final long RETENTION_MILLIS = Duration.ofDays(2).toMillis();
+    static final long RETENTION_MILLIS = Duration.ofDays(2).toMillis();
     private static final int MAX_COUNT = 16_384;
 
     private record FormerMember(Member member, long removalWallMillis) {
@@ -58,6 +59,10 @@ public final class FormerMembers {
         evictOldest();
         FormerMember former = byPosition.get(position);
         return former == null ? null : former.member();
+    }
+
+    List<Member> getMembers() {
+        return byPosition.values().stream().map(FormerMember::member).toList();
     }
 
     private void evictOldest() {

@@ -124,8 +124,12 @@ public final class BackupIssuer {
                 && offered.issueWallMillis() > obsoleteWallMillis
                 && offered.isAuthentic(context)) {
             obsoleteWallMillis = offered.issueWallMillis();
-            local.restoreRoster(new Roster(context.getCrypto(), offered.members()));
-            restoreListener.run();
+            // A recovery can have removed the later members without this founder having seen them leave.
+            if (offered.members().stream()
+                    .anyMatch(member -> !context.isFounder(member.getPosition()) && !context.isDeclaredLost(member))) {
+                local.restoreRoster(new Roster(context.getCrypto(), offered.members()));
+                restoreListener.run();
+            }
         }
     }
 

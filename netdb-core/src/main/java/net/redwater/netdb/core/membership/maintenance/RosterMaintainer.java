@@ -10,6 +10,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.admission.AdmissionControl;
 import net.redwater.netdb.core.membership.admission.AdmissionPolicy;
 import net.redwater.netdb.core.membership.admission.AdmissionVerdict;
+import net.redwater.netdb.core.membership.admission.AgeVerifier;
 import net.redwater.netdb.core.membership.admission.CandidateRegistry;
 import net.redwater.netdb.core.membership.admission.Enrollment;
 import net.redwater.netdb.core.membership.admission.FormerMembers;
@@ -118,7 +119,11 @@ public final class RosterMaintainer {
         formerMembers = new FormerMembers(context, store);
         candidates = new CandidateRegistry(context, store, prober);
         admission = new AdmissionControl(
-                context, new AdmissionPolicy(context, local, candidates, formerMembers), candidates, prober);
+                context,
+                new AdmissionPolicy(context, local, candidates, formerMembers),
+                new AgeVerifier(context, local, formerMembers, enrollment),
+                candidates,
+                prober);
         gossip = new GossipExchange(context, candidates, admission, departures);
         observedRoster = local.getRoster();
     }
@@ -183,6 +188,10 @@ public final class RosterMaintainer {
                 ? AdmissionVerdict.INVALID
                 : admission.handleAnnouncement(announcement, request.getSource());
         request.reply(verdict.encode(), null);
+    }
+
+    public void handleAgeQuery(IncomingRequest request, ByteReader reader) {
+        admission.handleAgeQuery(request, reader);
     }
 
     public void handleLossCheck(IncomingRequest request, ByteReader reader) {

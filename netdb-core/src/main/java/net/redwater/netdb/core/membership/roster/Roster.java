@@ -69,6 +69,10 @@ public final class Roster {
         ByteReader reader = new ByteReader(bytes);
         List<Member> members = new ArrayList<>();
         while (reader.getRemaining() > 0) {
+            if (members.size() == MAX_MEMBER_COUNT) {
+                throw new MalformedMessageException(
+                        "member count is above " + MAX_MEMBER_COUNT + ", expected at most that");
+            }
             Member member = Member.read(reader);
             if (!members.isEmpty()) {
                 requireIncreasing(members.get(members.size() - 1).getPosition(), member.getPosition());

@@ -153,7 +153,7 @@ public final class LocalRoster {
         }
         leaseMonotonicMillis = Long.MIN_VALUE / 2;
         silencePending = true;
-        initializeRoster(roster, Origin.BACKUP);
+        initializeRoster(removeLostMembers(roster), Origin.BACKUP);
     }
 
     public int getRestoreCount() {
@@ -208,6 +208,10 @@ public final class LocalRoster {
         silencePending = true;
         hasRunBefore = true;
         startBackupTimeout();
+    }
+
+    public boolean hasRunBefore() {
+        return hasRunBefore;
     }
 
     /** Returns whether this router is in its own roster and has run before, so that it may be a replica of saved records. */
@@ -337,11 +341,10 @@ public final class LocalRoster {
     }
 
     private List<RosterDelta.Change> findLostMembers(Roster roster) {
-        NetworkRecovery recovery = context.network().recovery();
-        return recovery == null
+        return context.network().recovery() == null
                 ? List.of()
                 : roster.getMembers().stream()
-                        .filter(member -> recovery.isLost(member.getKey(), member.activationMillis()))
+                        .filter(context::isDeclaredLost)
                         .map(member -> RosterDelta.Change.createRemoval(member.getPosition()))
                         .toList();
     }

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.overload.Admission;
@@ -19,6 +20,7 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.NetworkClock;
@@ -106,6 +108,12 @@ public record MembershipContext(
 
     public boolean isFounder(long position) {
         return getFounders().findMember(position) != null;
+    }
+
+    /** Returns whether the network file's recovery removes {@code member}. */
+    public boolean isDeclaredLost(Member member) {
+        NetworkRecovery recovery = network.recovery();
+        return recovery != null && recovery.isLost(member.getKey(), member.activationMillis());
     }
 
     /** Returns whether {@code roster} has a member that is no founder. */

@@ -19,7 +19,8 @@ public enum MembershipMessage {
     HOT_KEY,
     SYNC_BACKUP,
     CHECK_LISTING,
-    CHECK_LOSS;
+    CHECK_LOSS,
+    GET_AGE;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 
