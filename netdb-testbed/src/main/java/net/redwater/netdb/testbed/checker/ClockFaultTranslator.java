@@ -134,7 +134,7 @@ final class ClockFaultTranslator {
     private static boolean isSilencing(Fault fault, long timeMillis) {
         return switch (fault.kind()) {
             case CRASH, PAUSE, SUSPEND, PARTITION -> fault.interval().contains(timeMillis);
-            case CLOCK_STEP, HOSTILE_FLOODFILL, HOSTILE_RELAY -> false;
+            case CLOCK_STEP, OPT_OUT, HOSTILE_FLOODFILL, HOSTILE_RELAY -> false;
         };
     }
 

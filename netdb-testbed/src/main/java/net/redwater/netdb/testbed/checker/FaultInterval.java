@@ -40,6 +40,8 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
         IMPAIRED,
         /** Outside the main component of a partitioned network. */
         CUT_OFF,
+        /** Running, but no longer volunteering, so that it acknowledges nothing and is removed. */
+        OPTED_OUT,
         /** Misbehaving as a floodfill, but storing whatever it acknowledges. */
         HOSTILE,
         /** Misbehaving as a floodfill, and discarding stores that it acknowledges. */
@@ -63,7 +65,7 @@ record FaultInterval(Kind kind, long fromMicros, long untilMicros, String descri
         }
 
         boolean isOutage() {
-            return isCrash() || this == PAUSED || this == CUT_OFF;
+            return isCrash() || this == PAUSED || this == CUT_OFF || this == OPTED_OUT;
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Group;
@@ -158,6 +159,7 @@ final class PlanTranslator {
                             fault.interval(),
                             "crashed with disk " + fault.disk()));
                 case PAUSE -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "paused"));
+                case OPT_OUT -> faults.addAll(translateOptOut(fault.interval()));
                 case SUSPEND -> faults.add(clockFaults.translateSuspend(fault));
                 case CLOCK_STEP -> faults.addAll(clockFaults.translateStep(fault));
                 case HOSTILE_FLOODFILL ->
@@ -178,6 +180,16 @@ final class PlanTranslator {
         }
         faults.sort(Comparator.comparingLong(FaultInterval::fromMicros));
         return List.copyOf(faults);
+    }
+
+    private List<FaultInterval> translateOptOut(Interval interval) {
+        List<FaultInterval> faults =
+                new ArrayList<>(List.of(createFault(FaultInterval.Kind.OPTED_OUT, interval, "opted out")));
+        LongStream.of(interval.fromMillis(), interval.untilMillis())
+                .filter(millis -> millis != Interval.NEVER)
+                .forEach(millis -> faults.add(createFault(
+                        FaultInterval.Kind.CRASHED, new Interval(millis, millis + 1), "restarted with another role")));
+        return faults;
     }
 
     private FaultInterval createFault(FaultInterval.Kind kind, Interval interval, String description) {

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** Bounds the times at which silent floodfills are removed and readmitted, from the membership protocol's timeouts. */
@@ -29,7 +30,8 @@ final class RemovalEstimator {
         this.readmissionDelay = readmissionDelay;
         floodfills = routers.stream().filter(RouterTimeline::isFloodfill).toList();
         long[] bounds = floodfills.stream()
-                .flatMap(floodfill -> floodfill.listOutages().stream())
+                .flatMap(
+                        floodfill -> Stream.concat(floodfill.listOutages().stream(), floodfill.listSilences().stream()))
                 .flatMapToLong(outage -> LongStream.of(outage.fromMicros(), outage.untilMicros()))
                 .distinct()
                 .sorted()
@@ -104,7 +106,7 @@ final class RemovalEstimator {
             if (floodfill.admission().fromMicros() <= timeMicros
                     && current.stream().allMatch(outage -> timeMicros < findLatestRemovalTime(outage))) {
                 listedCount++;
-                silentCount += current.size();
+                silentCount += Period.anyContains(floodfill.listSilences(), timeMicros) ? 1 : 0;
             }
         }
         if (3 * silentCount >= listedCount) {

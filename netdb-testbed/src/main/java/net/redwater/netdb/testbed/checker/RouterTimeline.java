@@ -60,6 +60,7 @@ record RouterTimeline(
     boolean isDisconnected(long startMicros, long endMicros) {
         return hasFault(fault -> !fault.kind().isHostile()
                 && fault.kind() != FaultInterval.Kind.REPLAY_WINDOW
+                && fault.kind() != FaultInterval.Kind.OPTED_OUT
                 && fault.overlaps(startMicros, endMicros));
     }
 
@@ -92,6 +93,11 @@ record RouterTimeline(
     /** Returns whether it is honest and keeps its disk throughout the range, though it may crash, pause or quit. */
     boolean isTrustworthy(long startMicros, long endMicros) {
         return !losesDisk(startMicros, endMicros) && !isHostile(startMicros, endMicros);
+    }
+
+    /** Returns the parts of its outages in which it fails probes. A floodfill that has only opted out answers them. */
+    List<Period> listSilences() {
+        return FaultInterval.mergeFaults(faults, kind -> kind.isOutage() && kind != FaultInterval.Kind.OPTED_OUT);
     }
 
     List<Period> listOutages() {

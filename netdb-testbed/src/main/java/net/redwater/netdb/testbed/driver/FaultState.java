@@ -17,6 +17,7 @@ record FaultState(
         boolean crashed,
         boolean paused,
         boolean suspended,
+        boolean optedOut,
         long clockStepMillis,
         int diskIndex,
         @Nullable MisbehaviorMode floodfillMode,
@@ -26,6 +27,7 @@ record FaultState(
         boolean crashed = false;
         boolean paused = false;
         boolean suspended = false;
+        boolean optedOut = false;
         long clockStepMillis = 0;
         int diskIndex = 0;
         MisbehaviorMode floodfillMode = null;
@@ -38,6 +40,7 @@ record FaultState(
                 switch (fault.kind()) {
                     case CRASH -> crashed = true;
                     case PAUSE -> paused = true;
+                    case OPT_OUT -> optedOut = true;
                     case SUSPEND -> suspended = true;
                     case CLOCK_STEP -> clockStepMillis += fault.clockStepMillis();
                     case HOSTILE_FLOODFILL -> floodfillMode = fault.mode();
@@ -46,6 +49,7 @@ record FaultState(
                 }
             }
         }
-        return new FaultState(crashed, paused, suspended, clockStepMillis, diskIndex, floodfillMode, relayMode);
+        return new FaultState(
+                crashed, paused, suspended, optedOut, clockStepMillis, diskIndex, floodfillMode, relayMode);
     }
 }

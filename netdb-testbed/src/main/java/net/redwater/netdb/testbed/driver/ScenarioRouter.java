@@ -26,6 +26,7 @@ final class ScenarioRouter {
     private boolean needsTable;
     private long clockStepMillis;
     private boolean suspended;
+    private boolean optedOut;
 
     ScenarioRouter(RunContext context, PlannedRouter planned, RouterHost host) {
         this.context = context;
@@ -65,6 +66,10 @@ final class ScenarioRouter {
         if (misbehavior != null) {
             misbehavior.setFloodfillMode(state.floodfillMode());
             misbehavior.setRelayMode(state.relayMode());
+        }
+        if (state.optedOut() != optedOut) {
+            optedOut = state.optedOut();
+            machine.killInstance();
         }
         if (state.crashed()) {
             machine.killInstance();
@@ -113,7 +118,7 @@ final class ScenarioRouter {
     }
 
     private RouterMachine.StartSettings createSettings(int diskIndex) {
-        NodeOptions options = planned.createConfig(context.plan.getScenario().network())
+        NodeOptions options = planned.createConfig(context.plan.getScenario().network(), optedOut)
                 .createNodeOptions(context.plan.getEndpoint(planned.index()), context.membershipCache);
         return new RouterMachine.StartSettings(
                 context.plan.getNetwork(),

@@ -47,7 +47,16 @@ public enum FaultPattern {
     /** A service moves to a new delegation and stops. Its retired key publishes until long after the last record has expired. */
     LAPSED_SERVICE,
     /** A minority's clock step, a rollback and a retired key, at independent times. */
-    COMBINED;
+    COMBINED,
+
+    /** Volunteers are due for listing while a third to half of the network is cut off. */
+    GROWTH_DURING_PARTITION,
+
+    /** Up to all but 3 floodfills opt out together, and a partition may follow their removal. */
+    OPT_OUTS,
+
+    /** Most founders of a network that has grown restart with empty or old disks, and new routers join through them. */
+    ERASED_FOUNDERS;
 
     private static final int SET_SIZE = 8;
     private static final int BLOCK_SIZE = 32;
@@ -66,10 +75,19 @@ public enum FaultPattern {
             LAPSED_SERVICE,
             COMBINED);
 
+    /** The seeds up to this one draw no pattern of {@link #FOURTH_SET}, so that reported seeds keep their scenarios. */
+    static final long LAST_THREE_SET_SEED = 1_000_000;
+
+    /** Above {@link #LAST_THREE_SET_SEED}, the patterns of the last quarter of each block, in turn. */
+    private static final List<FaultPattern> FOURTH_SET = List.of(GROWTH_DURING_PARTITION, OPT_OUTS, ERASED_FOUNDERS);
+
     /** Returns the pattern of the scenario that {@code seed} generates. */
     public static FaultPattern fromSeed(long seed) {
         int quarterIndex = Math.floorMod(seed - 1, BLOCK_SIZE) / SET_SIZE;
         int indexInSet = Math.floorMod(seed, SET_SIZE);
+        if (quarterIndex == 3 && seed > LAST_THREE_SET_SEED) {
+            return FOURTH_SET.get(Math.floorMod(seed, FOURTH_SET.size()));
+        }
         return quarterIndex == 1 && seed > LAST_FIXED_SEED
                 ? THIRD_SET.get(indexInSet)
                 : values()[quarterIndex / 2 * SET_SIZE + indexInSet];

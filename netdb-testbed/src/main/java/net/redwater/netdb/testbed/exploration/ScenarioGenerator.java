@@ -37,11 +37,13 @@ public final class ScenarioGenerator {
             // The up to 16 replicas are removed only if they are a minority of the floodfills (R15).
             case REMOVED_REPLICAS -> random.nextInt(36, 43);
             case SMALL_STORES -> random.nextInt(4, 11);
+            case GROWTH_DURING_PARTITION, OPT_OUTS -> random.nextInt(5, 21);
+            case ERASED_FOUNDERS -> random.nextBoolean() ? random.nextInt(3, 8) : random.nextInt(17, 31);
             default -> small ? random.nextInt(3, 9) : random.nextInt(9, 37);
         };
         durationMillis = ScenarioDraft.SECOND_MILLIS
                 * switch (pattern) {
-                    case EVEN_SPLIT -> 240;
+                    case EVEN_SPLIT, GROWTH_DURING_PARTITION, OPT_OUTS, ERASED_FOUNDERS -> 240;
                     case MEMBERSHIP_CHANGES -> 180;
                     case REMOVED_REPLICAS -> 200;
                     case UPLINK_SURGE, PROCESSOR_SURGE -> 45;
@@ -102,7 +104,7 @@ public final class ScenarioGenerator {
 
     private void addLoad() {
         int lookupsPerSecond = switch (pattern) {
-            case REMOVED_REPLICAS, LAPSED_SERVICE -> 6;
+            case REMOVED_REPLICAS, LAPSED_SERVICE, GROWTH_DURING_PARTITION, OPT_OUTS, ERASED_FOUNDERS -> 6;
             case RETIRED_KEY -> 10;
             default -> 20;
         };
@@ -137,6 +139,7 @@ public final class ScenarioGenerator {
     private void addEvents() {
         TargetedFaults targeted = new TargetedFaults(draft, floodfillCount);
         CorrelatedFaults correlated = new CorrelatedFaults(draft, floodfillCount);
+        MembershipFaults membership = new MembershipFaults(draft, floodfillCount);
         switch (pattern) {
             case MOVING_FAULTS, SMALL_NETWORK -> addMovingFaults();
             case MEMBERSHIP_CHANGES -> addMembershipChanges();
@@ -161,6 +164,9 @@ public final class ScenarioGenerator {
             case RETIRED_KEY -> correlated.addRetiredKeyWithEmptyDisks();
             case LAPSED_SERVICE -> correlated.addLapsedService();
             case COMBINED -> correlated.addCombination();
+            case GROWTH_DURING_PARTITION -> membership.addGrowthDuringPartition();
+            case OPT_OUTS -> membership.addOptOuts();
+            case ERASED_FOUNDERS -> membership.addErasedFounders();
         }
     }
 

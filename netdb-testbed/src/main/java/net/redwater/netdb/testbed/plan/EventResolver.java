@@ -91,6 +91,8 @@ final class EventResolver {
                     index -> new Fault(index, Fault.Kind.CRASH, interval, crash.disk(), null, 0, crash.backupMillis()));
         } else if (event instanceof ScenarioEvent.Pause pause) {
             addFaults(event, pause.selection(), random, index -> Fault.of(index, Fault.Kind.PAUSE, interval));
+        } else if (event instanceof ScenarioEvent.OptOut optOut) {
+            addFaults(event, optOut.selection(), random, index -> Fault.of(index, Fault.Kind.OPT_OUT, interval));
         } else if (event instanceof ScenarioEvent.Suspend suspend) {
             addFaults(event, suspend.selection(), random, index -> Fault.of(index, Fault.Kind.SUSPEND, interval));
         } else if (event instanceof ScenarioEvent.ClockStep step) {
@@ -237,6 +239,9 @@ final class EventResolver {
         Stream<PlannedRouter> group = switch (selection.group()) {
             case ALL -> sorted.stream().sorted(Comparator.comparing(router -> isCandidate(router, millis)));
             case SENIORS -> streamSeniorGroup(table);
+            case FOUNDERS ->
+                table.stream()
+                        .filter(router -> router.origin() == Origin.INITIAL && router.index() < Plan.MAX_SEED_COUNT);
             case REPLICAS -> streamReplicas(table);
             case SUCCESSORS -> {
                 List<PlannedRouter> remaining = new ArrayList<>(table);

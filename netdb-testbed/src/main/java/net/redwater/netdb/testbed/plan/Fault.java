@@ -29,6 +29,7 @@ public record Fault(
         SUSPEND,
         CLOCK_STEP,
         PARTITION,
+        OPT_OUT,
         HOSTILE_FLOODFILL,
         HOSTILE_RELAY
     }
@@ -64,6 +65,6 @@ public record Fault(
 
     /** Returns whether the router issues no lookups meanwhile. A router is unaware of a partition or a wrong clock. */
     public boolean suspendsLookups() {
-        return kind != Kind.PARTITION && kind != Kind.CLOCK_STEP;
+        return kind != Kind.PARTITION && kind != Kind.CLOCK_STEP && kind != Kind.OPT_OUT;
     }
 }

@@ -60,9 +60,14 @@ public record PlannedRouter(
 
     /** Returns the shipped defaults, with the router's role and the limits that {@code network} sets. */
     public RouterConfig createConfig(NetworkSettings network) {
+        return createConfig(network, false);
+    }
+
+    /** Like {@link #createConfig(NetworkSettings)}, for a floodfill that may have {@code optedOut}. */
+    public RouterConfig createConfig(NetworkSettings network, boolean optedOut) {
         RouterConfig.Builder config = RouterConfig.builder()
                 .reachability(isFirewalled() ? Reachability.FIREWALLED : Reachability.PUBLIC)
-                .floodfill(isFloodfill() ? FloodfillMode.ON : FloodfillMode.OFF)
+                .floodfill(isFloodfill() && !optedOut ? FloodfillMode.ON : FloodfillMode.OFF)
                 .maxRecordCount(network.maxRecordCount());
         if (network.bandwidthKbytesPerSecond() > 0) {
             config.bandwidthKbytesPerSecond(network.bandwidthKbytesPerSecond());

@@ -18,6 +18,8 @@ final class EventLabels {
             return formatSelection(crash.selection()) + ", disk " + crash.disk();
         } else if (event instanceof ScenarioEvent.Pause pause) {
             return formatSelection(pause.selection());
+        } else if (event instanceof ScenarioEvent.OptOut optOut) {
+            return formatSelection(optOut.selection());
         } else if (event instanceof ScenarioEvent.Suspend suspend) {
             return formatSelection(suspend.selection());
         } else if (event instanceof ScenarioEvent.ClockStep step) {

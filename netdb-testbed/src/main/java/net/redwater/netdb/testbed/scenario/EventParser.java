@@ -19,6 +19,7 @@ final class EventParser {
         SUSPEND,
         CLOCK_STEP,
         PARTITION,
+        OPT_OUT,
         MISBEHAVE,
         SYBIL,
         JOIN,
@@ -48,6 +49,7 @@ final class EventParser {
             case SUSPEND -> new ScenarioEvent.Suspend(interval, parseHostOrSelection(section));
             case CLOCK_STEP -> new ScenarioEvent.ClockStep(interval, parseHostOrSelection(section), parseStep(section));
             case PARTITION -> new ScenarioEvent.Partition(interval, parseSelection(section));
+            case OPT_OUT -> parseOptOut(section, interval);
             case MISBEHAVE -> new ScenarioEvent.Misbehave(interval, parseSelection(section), parseMode(section));
             case SYBIL -> parseSybil(section, interval);
             case JOIN -> new ScenarioEvent.Join(interval, parseRole(section), parseCount(section.get("count")));
@@ -98,6 +100,14 @@ final class EventParser {
                 backupTime
                         .map(value -> value.asDurationMillis(0, interval.fromMillis()))
                         .orElse(ScenarioEvent.Crash.BACKUP_AT_WARMUP));
+    }
+
+    private ScenarioEvent parseOptOut(TomlSection section, Interval interval) {
+        Selection selection = parseSelection(section);
+        if (selection.role() != Role.FLOODFILL) {
+            throw section.createError("role", "expected \"floodfill\" for an opt_out event");
+        }
+        return new ScenarioEvent.OptOut(interval, selection);
     }
 
     private Selection parseSelection(TomlSection section) {

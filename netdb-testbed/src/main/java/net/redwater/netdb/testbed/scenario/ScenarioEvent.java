@@ -25,6 +25,9 @@ public sealed interface ScenarioEvent {
     /** Routers are frozen. */
     record Pause(Interval interval, Selection selection) implements ScenarioEvent {}
 
+    /** Floodfills restart with {@code floodfill = "off"}, and again with {@code "on"} when the event is undone. */
+    record OptOut(Interval interval, Selection selection) implements ScenarioEvent {}
+
     /** Routers are frozen with their monotonic clocks, and receive nothing, as in a system suspend. */
     record Suspend(Interval interval, Selection selection) implements ScenarioEvent {}
 

@@ -19,7 +19,9 @@ public record Selection(
         /** The closest group and the senior group. */
         REPLICAS,
         /** The replicas in a table from which all present replicas are removed. */
-        SUCCESSORS
+        SUCCESSORS,
+        /** The founders of the network, whatever their function for the key. */
+        FOUNDERS
     }
 
     public Selection(Role role, int count, double percent, int closestToRank) {

@@ -32,7 +32,8 @@ class ScenarioExplorerTest {
     @Test
     void everyPatternYieldsValidPlans() {
         Set<FaultPattern> patterns = EnumSet.noneOf(FaultPattern.class);
-        for (long seed = 257; seed < 757; seed++) {
+        for (long seed : LongStream.concat(LongStream.range(257, 757), LongStream.range(1_000_001, 1_000_257))
+                .toArray()) {
             patterns.add(FaultPattern.fromSeed(seed));
             Plan.createWithoutEndpoints(
                     ScenarioFile.parse("seed " + seed, ScenarioGenerator.generateScenario(seed)), List.of());
