@@ -16,6 +16,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 /** Carries API calls to the router's loop and their results to callback threads. Every future completes. */
 final class CallDispatcher {
     static final int MAX_PENDING_CALL_COUNT = 16_384;
+    static final int MAX_QUEUED_TASK_COUNT = 4096;
 
     /** Queries end at once, and must still work while other calls are at their limit. */
     private static final int MAX_PENDING_QUERY_COUNT = 2 * MAX_PENDING_CALL_COUNT;
@@ -33,6 +34,7 @@ final class CallDispatcher {
     /** Calls that the loop has not taken yet. Cancelled ones count too, which bounds the loop's queue. */
     private final AtomicInteger queuedCallCount = new AtomicInteger();
 
+    private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
     private final Set<Runnable> closeListeners = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -134,8 +136,21 @@ final class CallDispatcher {
                 MAX_PENDING_QUERY_COUNT);
     }
 
+    /** Queues a task of an open client or publication. It is never refused, since it may release resources. */
     void runOnLoop(Runnable task) {
-        loop.execute(task);
+        queuedTaskCount.incrementAndGet();
+        loop.execute(() -> {
+            queuedTaskCount.decrementAndGet();
+            task.run();
+        });
+    }
+
+    /** Must precede the opening of a client or publication, which bounds the tasks of {@link #runOnLoop}. */
+    void requireTaskCapacity() {
+        if (!closed && queuedTaskCount.get() >= MAX_QUEUED_TASK_COUNT) {
+            throw new IllegalStateException("the router has a backlog of " + MAX_QUEUED_TASK_COUNT
+                    + " openings and closings of clients and publications; keep them open for longer");
+        }
     }
 
     void runCallback(Runnable callback) {

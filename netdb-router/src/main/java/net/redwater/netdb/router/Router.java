@@ -150,10 +150,11 @@ public final class Router implements AutoCloseable {
      * Creates a client identity. Use one for each user or purpose that must not be linked to another, and keep it for
      * many lookups. The same {@code identityName} resumes the same version memory, also after a restart.
      *
-     * @throws IllegalStateException if 256 clients are open
+     * @throws IllegalStateException if 256 clients are open, or clients are opened and closed faster than the router can follow
      */
     public Client createClient(String identityName) {
         Objects.requireNonNull(identityName, "identityName");
+        dispatcher.requireTaskCapacity();
         if (!clientPermits.tryAcquire()) {
             throw new IllegalStateException("client \"" + identityName + "\" would exceed the limit of "
                     + MAX_CLIENT_COUNT + " open clients; close one first");
@@ -205,6 +206,7 @@ public final class Router implements AutoCloseable {
             PublicationObserver observer) {
         Objects.requireNonNull(role, "role");
         Objects.requireNonNull(observer, "observer");
+        dispatcher.requireTaskCapacity();
         AsyncObserver asyncObserver = new AsyncObserver(observer, dispatcher::runCallback);
         return new Publication(
                 dispatcher,

@@ -48,7 +48,10 @@ public final class RowChecksums {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
             Function.create(connection, "row_checksum", new ChecksumFunction());
-            if (hasRow(statement, TABLE_COPY, IS_DAMAGED) || hasRow(statement, INDEX_COPY, IS_DAMAGED)) {
+            // The first check finds rows that the index lacks.
+            if (hasRow(statement, "pragma_integrity_check", "integrity_check != 'ok'")
+                    || hasRow(statement, TABLE_COPY, IS_DAMAGED)
+                    || hasRow(statement, INDEX_COPY, IS_DAMAGED)) {
                 LOG.warn("{} has damaged rows, and is rebuilt", file);
                 rebuildTable(statement, listener);
             }
