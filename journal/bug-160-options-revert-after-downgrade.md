@@ -31,4 +31,6 @@ database, and `RouterOptions` overwrites the newer row with the file's value.
 
 ## Fix
 
-No fix yet.
+Open. The changelog's downgrade now replaces the whole directory, which removes the file. If only the databases are replaced, two histories leave the same files: an
+earlier release changed the options after the upgrade, or a backup from before that release's last change was restored. The first needs the database's options,
+and the second the file's. Only the network's record of the router could tell them apart, and that was not tried.

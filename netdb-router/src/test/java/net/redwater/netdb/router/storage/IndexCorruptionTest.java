@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.runtime.Storage;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,7 +57,6 @@ class IndexCorruptionTest {
     }
 
     @Test
-    @KnownIssue(bug = "161", failure = "keys after the repair")
     void rowThatAFlippedCellCountHidesIsLoaded() throws IOException {
         flipBitAndRepair(CELL_COUNT_POSITION);
 

@@ -73,16 +73,6 @@ class RowChecksumsTest {
         assertThat(CorruptionCheck.findDamage(file)).isEmpty();
     }
 
-    @Test
-    void restoresARowThatTheIndexLacks() throws IOException {
-        byte[] content = Files.readAllBytes(file);
-        // The low byte of the cell count of the third page, which is the index.
-        content[2 * 4096 + 4] ^= 1;
-        Files.write(file, content);
-
-        assertThat(repairAndLoadRows()).isEqualTo(ROWS);
-    }
-
     /** Offset 0 is the value, and 11 the checksum. */
     @ParameterizedTest
     @ValueSource(ints = {0, 11})
