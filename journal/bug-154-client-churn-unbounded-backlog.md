@@ -17,4 +17,9 @@ than its callers: with the default compiler, one run reached a heap of 177 MiB a
 **Cause.** `Client.open` and `Client.close` each queue a task with `CallDispatcher.runOnLoop`, outside the limit on calls, and `close` returns the client's permit
 at once. The loop then creates each client, only to close it. From the code, `Publication.close` queues its task in the same way.
 
-**Test.** `ClientBacklogTest.closedClientsAreBoundedInTheLoopQueue`, marked `@KnownIssue`.
+**Test.** `ClientBacklogTest.closedClientsAreBoundedInTheLoopQueue`.
+
+**Fix.** While 4,096 such tasks wait, `createClient` and `publish` throw `IllegalStateException` with that cause. The same steps then end with a heap of 30 MiB,
+and the other client's slowest lookup takes 0.2 s; the threads that are refused stop.
+
+**Cost.** An application that opens clients faster than the router closes them gets that exception.

@@ -61,6 +61,7 @@ public final class Client implements AutoCloseable {
             Supplier<DirectoryClient> clientFactory,
             Function<WatchTable.LookupStarter, WatchTable> watchTableFactory,
             Runnable closeListener) {
+        dispatcher.requireTaskCapacity();
         Client client = new Client(dispatcher, metrics, clientFactory, watchTableFactory, closeListener);
         dispatcher.runOnLoop(client::getOrCreateClient);
         synchronized (client) {

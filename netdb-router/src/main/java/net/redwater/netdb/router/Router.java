@@ -154,17 +154,21 @@ public final class Router implements AutoCloseable {
      */
     public Client createClient(String identityName) {
         Objects.requireNonNull(identityName, "identityName");
-        dispatcher.requireTaskCapacity();
         if (!clientPermits.tryAcquire()) {
             throw new IllegalStateException("client \"" + identityName + "\" would exceed the limit of "
                     + MAX_CLIENT_COUNT + " open clients; close one first");
         }
-        return Client.open(
-                dispatcher,
-                operationMetrics,
-                () -> node.createClient(identityName),
-                this::createWatchTable,
-                clientPermits::release);
+        try {
+            return Client.open(
+                    dispatcher,
+                    operationMetrics,
+                    () -> node.createClient(identityName),
+                    this::createWatchTable,
+                    clientPermits::release);
+        } catch (IllegalStateException refused) {
+            clientPermits.release();
+            throw refused;
+        }
     }
 
     /** Returns the options of this router's own record. */

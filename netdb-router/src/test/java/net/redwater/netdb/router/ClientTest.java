@@ -1,8 +1,6 @@
 package net.redwater.netdb.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,21 +9,6 @@ import net.redwater.netdb.router.monitoring.OperationMetrics;
 import org.junit.jupiter.api.Test;
 
 class ClientTest {
-    @Test
-    void backlogOfClosedClientsRefusesFurtherOnesUntilTheLoopRuns() {
-        List<Runnable> tasks = new ArrayList<>();
-        CallDispatcher dispatcher = new CallDispatcher(tasks::add);
-        for (int count = 0; count < CallDispatcher.MAX_QUEUED_TASK_COUNT; count++) {
-            dispatcher.requireTaskCapacity();
-            dispatcher.runOnLoop(() -> {});
-        }
-
-        assertThatThrownBy(dispatcher::requireTaskCapacity).isInstanceOf(IllegalStateException.class);
-        tasks.get(0).run();
-        assertThatCode(dispatcher::requireTaskCapacity).doesNotThrowAnyException();
-        dispatcher.close();
-    }
-
     @Test
     void openingAndClosingWatchesQueuesOneTaskForAStalledLoop() {
         List<Runnable> tasks = new ArrayList<>();

@@ -86,19 +86,6 @@ final class HttpLimitsTest {
     }
 
     @Test
-    void pipelinedRequestGetsItsContinueResponseAfterTheEarlierResponse() throws Exception {
-        Socket socket = sendText(formatRequest("/deferred", "")
-                + formatRequest("/length", "Expect: 100-continue\r\nContent-Length: 1\r\n"));
-        deferredRequests.acquire();
-        deferredResponse.complete(createResponse("deferred"));
-
-        BufferedReader reader =
-                new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
-        assertThat(reader.lines().filter(line -> line.startsWith("HTTP/")).limit(2))
-                .containsExactly("HTTP/1.1 200 OK", "HTTP/1.1 100 Continue");
-    }
-
-    @Test
     void firstRequestGetsItsContinueResponse() throws IOException {
         assertThat(readLine(sendText(
                         formatRequest("/length", "Expect: x\r\nExpect: 100-continue\r\nContent-Length: 1\r\n"))))

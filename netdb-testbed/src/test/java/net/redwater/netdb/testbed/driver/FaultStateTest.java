@@ -16,9 +16,12 @@ class FaultStateTest {
                 Fault.of(0, Fault.Kind.CRASH, new Interval(10, 40)),
                 new Fault(0, Fault.Kind.CRASH, new Interval(20, 30), DiskState.EMPTY, null));
 
-        assertThat(FaultState.compute(faults, 9)).isEqualTo(new FaultState(false, false, false, false, 0, 0, null, null));
-        assertThat(FaultState.compute(faults, 35)).isEqualTo(new FaultState(true, false, false, false, 0, 1, null, null));
-        assertThat(FaultState.compute(faults, 40)).isEqualTo(new FaultState(false, false, false, false, 0, 1, null, null));
+        assertThat(FaultState.compute(faults, 9))
+                .isEqualTo(new FaultState(false, false, false, false, 0, 0, null, null));
+        assertThat(FaultState.compute(faults, 35))
+                .isEqualTo(new FaultState(true, false, false, false, 0, 1, null, null));
+        assertThat(FaultState.compute(faults, 40))
+                .isEqualTo(new FaultState(false, false, false, false, 0, 1, null, null));
     }
 
     @Test
