@@ -16,17 +16,20 @@ returned the old record, and a kill of the host lost 2 of 2 saves. With the fix:
 Only `STORED` counts. The save of a later version of the same signing key ends the earlier calls, with the stored record. A version waits for its
 predecessor's first response, so that some version of a steady stream reaches a quorum.
 
+Two hosts could also both be told `SAVED` for one version, because a replica forgot at a restart which record of that version it had replaced. That record
+is now kept in its successor's row.
+
 ## Test
 
-`SavedResultTest`.
+`SavedResultTest`, and `FloodfillTest.acknowledgesOneRecordPerVersionAcrossARestart`.
 
 ## Cost
 
-An overlapping call waits for up to one more round trip. Overlapping calls may report the same version.
+An overlapping call waits for up to one more round trip. Overlapping calls may report the same version. A row with two records has a new format, which earlier releases take for damage.
 
 ## Failed attempts and limits
 
 Matching the proof with the publisher's own stamps was rejected on paper: a response has one proof for all refusals. The first fix completed only
 the calls of one `Publisher`, and `StoreOverloadTest` got `BUSY` for 1 of 6; pending stores now belong to the router.
 
-Not attempted: two hosts can still both be told `SAVED` for one version if the shared replicas restart between their stores.
+A replica remembers 256 such ties, and none after it has lost its disk.

@@ -10,7 +10,9 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the stored records, and gives each the routing keys that it has under the current network file. It changes no row. */
 final class RecordLoader {
@@ -25,6 +27,9 @@ final class RecordLoader {
         }
     }
 
+    /** Starts a row with two records. A record's own first byte is its format, 1 or 2. */
+    private static final int TIE_MARKER = 0xff;
+
     private record Row(RoutingKey storedKey, SignedRecord record, List<RoutingKey> currentKeys) {}
 
     private final Environment environment;
@@ -37,6 +42,17 @@ final class RecordLoader {
         this.environment = environment;
         this.network = network;
         this.history = history;
+    }
+
+    /** {@code tiedRecord} is the one of the same version that {@code record} replaces. It is loaded first. */
+    static byte[] encodeRow(SignedRecord record, @Nullable SignedRecord tiedRecord) {
+        return tiedRecord == null
+                ? record.getBytes()
+                : new ByteWriter()
+                        .writeU8(TIE_MARKER)
+                        .writeSizedBytes(tiedRecord.getBytes())
+                        .writeBytes(record.getBytes())
+                        .toByteArray();
     }
 
     /** Passes each record to {@code visitor}, once per routing key. After a change of the settings, several may have the same key. */
@@ -57,9 +73,15 @@ final class RecordLoader {
 
     private void readRow(byte[] key, byte[] value) {
         try {
-            SignedRecord record = SignedRecord.decode(environment.crypto(), value);
-            if (record.isIntact(environment.crypto())) {
-                addRow(RoutingKey.read(new ByteReader(key)), record);
+            ByteReader reader = new ByteReader(value);
+            List<byte[]> encodedRecords = reader.readU8() == TIE_MARKER
+                    ? List.of(reader.readSizedBytes(), reader.readRemainingBytes())
+                    : List.of(value);
+            List<SignedRecord> records = encodedRecords.stream()
+                    .map(bytes -> SignedRecord.decode(environment.crypto(), bytes))
+                    .toList();
+            if (records.stream().allMatch(record -> record.isIntact(environment.crypto()))) {
+                records.forEach(record -> addRow(RoutingKey.read(new ByteReader(key)), record));
             } else {
                 unindexedRows.add(new UnindexedRow(key, 0));
             }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
@@ -212,15 +213,18 @@ final class RecordStore {
         PendingWrite write = new PendingWrite(record, new ArrayList<>(List.of(callback)));
         pendingWrites.put(routingKey, write);
         pendingWriteCount++;
-        environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), record.getBytes(), durable -> {
+        // The record that this one replaces may have been acknowledged, which a restart must not hide (R1).
+        SignedRecord tiedRecord = Stream.of(records.get(routingKey), earlierWrite == null ? null : earlierWrite.record)
+                .filter(other -> other != null && other.getStamp().version() == stamp.version())
+                .findFirst()
+                .orElse(null);
+        byte[] value = RecordLoader.encodeRow(record, tiedRecord);
+        environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), value, durable -> {
             pendingWriteCount--;
             pendingWrites.remove(routingKey, write);
             assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
             (durable ? storedCounter : failedWriteCounter).increment();
             if (durable && supersedesDurableRecord(routingKey, record)) {
-                if (stamp.version() == getStamp(routingKey).version()) {
-                    tiedRecords.put(routingKey, records.get(routingKey));
-                }
                 addDurableRecord(routingKey, record, maxRetentionMillis);
                 commitListeners.forEach(listener -> listener.accept(routingKey));
             }
@@ -282,6 +286,9 @@ final class RecordStore {
         long retentionMillis = history.getRetentionMillis(header);
         long keptMillis = Math.max(Math.min(retentionMillis, maxRetentionMillis), getRetentionLeftMillis(routingKey));
         Entry previous = entriesByKey.get(routingKey);
+        if (header.version() == getStamp(routingKey).version()) {
+            tiedRecords.put(routingKey, records.get(routingKey));
+        }
         removeRecord(routingKey);
         Entry entry = new Entry(
                 new StampedKey(routingKey, record.getStamp()),

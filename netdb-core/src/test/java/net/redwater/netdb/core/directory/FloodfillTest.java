@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -51,6 +53,29 @@ class FloodfillTest {
         assertThat(store(record)).isInstanceOf(DirectoryReply.Stored.class);
         assertThat(store(fixture.records.signAt(nowMillis - 1)))
                 .isEqualTo(new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK));
+    }
+
+    @Test
+    void acknowledgesOneRecordPerVersionAcrossARestart() {
+        List<SignedRecord> tiedRecords = Stream.of(new byte[] {1}, new byte[] {2})
+                .map(body -> SignedRecord.sign(
+                        fixture.records.crypto,
+                        TestRecords.PARAMETERS,
+                        fixture.records.service,
+                        nowMillis,
+                        nowMillis,
+                        body))
+                .sorted(Comparator.comparing(SignedRecord::getStamp))
+                .toList();
+        DirectoryReply refusal = new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK);
+        assertThat(store(tiedRecords.get(0))).isInstanceOf(DirectoryReply.Stored.class);
+        assertThat(store(tiedRecords.get(1))).isEqualTo(refusal);
+
+        floodfill.restart();
+        fixture.advanceTime(15_000);
+
+        assertThat(store(tiedRecords.get(1))).isEqualTo(refusal);
+        assertAnswer(floodfill, tiedRecords.get(1).getStamp());
     }
 
     @Test
