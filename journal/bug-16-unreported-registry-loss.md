@@ -11,11 +11,15 @@ change. The file was also rewritten in place without a sync.
 **Fix.** `MirroredRow` continues above the file's count, writes a missing or outdated file at each start, and replaces it atomically on the
 writer's thread, before the change is confirmed.
 
-**Still open.** A restore of the whole directory. Its bytes are those of a router that was stopped at the time of the backup, so no check of
-the contents can tell the two apart. Inode numbers and birth times would also flag every documented move of a directory, and miss snapshots;
-that was rejected without a trial.
+The bytes of a restored directory are those of a router that was stopped at the time of the backup, so only the network can tell the two apart. A clean stop writes
+the last version of the router's own record to `last-stop`. If the next start finds a higher one, the router has run since, and `RestoreDetector` reports the restore.
+A first attempt made that lookup beside the first publish, which overwrote the evidence in 15 of 15 runs. The publish now waits for it.
 
-**Tests.** `RestoredStateTest.backupFromBeforeARepairedLossIsReported` and `lossAfterARestoredBackupIsReported`.
-`restoreOfTheWholeDirectoryIsReported` is expected to fail.
+**Still open.** A snapshot of a running router, a backup from before the first registration, a restore after the later run's record has expired, and a start whose lookup fails. Without a clean
+stop, a higher version may only be one whose write a crash has lost, so it would raise false alarms. Inode numbers and birth times would flag every documented move of a directory, and miss snapshots;
+both were rejected without a trial.
 
-**Cost.** Two more fsyncs for each commit that changes a registration. The file's format is unchanged.
+**Tests.** `RestoredStateTest`. `restoreOfASnapshotOfARunningRouterIsReported` is expected to fail.
+
+**Cost.** Two more fsyncs for each commit that changes a registration. The file's format is unchanged. After a clean stop, a router that has registered a service publishes its own
+record one lookup later, at most 10 s. It reports a restore even if no registration had changed.

@@ -29,11 +29,14 @@ final class DuplicateDetector implements Interceptors {
     private final Scheduler scheduler;
     private final Clock clock;
     private final Backoff backoff;
+    private final PublishObserver publishObserver;
     private long publishCount;
     private long savedVersion = UNKNOWN_VERSION;
     private OperationResult.@Nullable Found foreignRecord;
 
-    DuplicateDetector(Environment environment) {
+    /** {@code publishObserver} also follows each publish of the router's own record. */
+    DuplicateDetector(Environment environment, PublishObserver publishObserver) {
+        this.publishObserver = publishObserver;
         scheduler = environment.scheduler();
         clock = environment.clock();
         backoff = new Backoff(environment.random(), INITIAL_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
@@ -49,7 +52,9 @@ final class DuplicateDetector implements Interceptors {
                 savedVersion = saved.record().getHeader().version();
             }
         };
-        return new PublishObserver(record -> {}, callback).andThen(observer);
+        return new PublishObserver(record -> {}, callback)
+                .andThen(publishObserver)
+                .andThen(observer);
     }
 
     void scheduleLookup(RouterNode node) {

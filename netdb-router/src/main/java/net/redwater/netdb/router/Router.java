@@ -82,7 +82,7 @@ public final class Router implements AutoCloseable {
         UdpSocket socket = resources.getSocket();
         environment = resources.createEnvironment();
         dispatcher = new CallDispatcher(resources.getScheduler());
-        duplicateDetector = new DuplicateDetector(environment);
+        duplicateDetector = new DuplicateDetector(environment, resources.createOwnPublishObserver());
         node = new RouterNode(
                 environment,
                 network,
@@ -109,6 +109,7 @@ public final class Router implements AutoCloseable {
         // The advertised address may be assigned to this host, or removed, at any time.
         socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
         node.runOnFirstTable(resources::deleteFirstStartMarker);
+        resources.checkForRestore(node);
         node.start(resources.isFirstStart());
         services.start();
         sampler.start();

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import net.redwater.netdb.core.client.PublishObserver;
+import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
@@ -52,6 +54,7 @@ final class RouterResources implements AutoCloseable {
     private final StorageMonitor stateStorage;
     private final RollbackDetector registryStorage;
     private final MirroredRow optionsMirror;
+    private final RestoreDetector restoreDetector;
 
     RouterResources(DataDirectory directory, Endpoint udpListen) throws IOException {
         this.directory = directory;
@@ -62,6 +65,7 @@ final class RouterResources implements AutoCloseable {
                     SqliteDatabase.open(directory.prepareDatabaseFile(RECORD_FILE), MAX_QUEUED_WRITE_BYTES));
             Path stateFile = directory.prepareDatabaseFile("state.db");
             directoryPath = stateFile.resolveSibling(".");
+            restoreDetector = addResource(new RestoreDetector(stateFile.resolveSibling("last-stop")));
             RowChecksums.repairRows(stateFile, this::handleLostRow);
             stateDatabase = addResource(SqliteDatabase.open(stateFile, MAX_QUEUED_WRITE_BYTES));
             stateDatabase.purgeDeletedData();
@@ -115,6 +119,17 @@ final class RouterResources implements AutoCloseable {
     RegistrationStore createRegistrationStore() {
         return new RegistrationStore(
                 registryStorage, loop.getCrypto(), () -> RollbackDetector.reportLoss(directoryPath));
+    }
+
+    PublishObserver createOwnPublishObserver() {
+        return restoreDetector.createObserver();
+    }
+
+    /** Reports a restore of the whole directory, if a service was ever registered in it. Runs before {@code node} starts. */
+    void checkForRestore(RouterNode node) {
+        if (registryStorage.hasChanges()) {
+            restoreDetector.checkOwnRecord(node, registryStorage::reportRestore);
+        }
     }
 
     MirroredRow getOptionsMirror() {

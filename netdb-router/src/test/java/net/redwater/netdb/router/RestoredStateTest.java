@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
@@ -71,8 +73,39 @@ class RestoredStateTest {
     }
 
     @Test
-    @KnownIssue(bug = "16", failure = "problems after the loss")
     void restoreOfTheWholeDirectoryIsReported() throws IOException {
+        registerServices("a");
+        setOption("old");
+        Map<Path, byte[]> backup = readFiles();
+        registerServices("b");
+        setOption("new");
+
+        for (Map.Entry<Path, byte[]> file : backup.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+
+        try (Router router = network.startRouter(routerName)) {
+            LoopbackNetwork.waitUntil(
+                    "the loss is reported",
+                    () -> router.getStatus().join().problems().stream()
+                            .anyMatch(problem -> problem.contains("lost or reverted")));
+        }
+    }
+
+    @Test
+    void restartsAreNotReportedAsARestore() throws IOException {
+        registerServices("a");
+        for (int startCount = 0; startCount < 4; startCount++) {
+            setOption("value" + startCount);
+            network.startRouter(routerName).close();
+        }
+
+        assertThat(alarmFile).doesNotExist();
+    }
+
+    @Test
+    @KnownIssue(bug = "16", failure = "problems after the loss")
+    void restoreOfASnapshotOfARunningRouterIsReported() throws IOException {
         registerServices("a");
         Path countFile = stateFile.resolveSibling("services.changes");
         byte[] stateBackup = Files.readAllBytes(stateFile);
@@ -81,6 +114,7 @@ class RestoredStateTest {
 
         Files.write(stateFile, stateBackup);
         Files.write(countFile, countBackup);
+        Files.write(stateFile.resolveSibling("last-stop"), new byte[0]);
 
         assertLossIsReported();
     }
@@ -98,6 +132,16 @@ class RestoredStateTest {
                 assertThat(router.getOptions().get().join()).isEqualTo(Map.of("tcp", "new"));
             }
         }
+    }
+
+    private Map<Path, byte[]> readFiles() throws IOException {
+        Map<Path, byte[]> contents = new HashMap<>();
+        try (Stream<Path> files = Files.list(directory.resolve(routerName))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(file, Files.readAllBytes(file));
+            }
+        }
+        return contents;
     }
 
     private void setOption(String value) throws IOException {

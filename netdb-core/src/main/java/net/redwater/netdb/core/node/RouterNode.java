@@ -227,6 +227,19 @@ public final class RouterNode {
         clientFactory.createDirectClient(exchange.getDirectChannel()).lookup(routerKey, callback);
     }
 
+    /** Looks up the record of this router's last run. Call it before {@link #start}; the first publish waits for its result. */
+    public void lookupPreviousRecord(Consumer<OperationResult> callback) {
+        presence.pausePublishing();
+        environment
+                .scheduler()
+                .schedule(
+                        0,
+                        () -> lookupOwnRecord(result -> {
+                            callback.accept(result);
+                            presence.resumePublishing();
+                        }));
+    }
+
     /** Returns the current replicas of {@code key} in the local table. Sends nothing. */
     public ReplicaGroups getReplicas(RecordKey key) {
         return membership.getTable().getReplicas(computeRoutingKey(key));

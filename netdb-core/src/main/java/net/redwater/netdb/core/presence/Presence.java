@@ -43,6 +43,7 @@ public final class Presence implements RelaySource {
     private final long createdAtMillis;
 
     private boolean joined;
+    private boolean isPublishPaused;
     private @Nullable Endpoint ownEndpoint;
     private @Nullable Endpoint optedInEndpoint;
     private @Nullable Advertisement advertisement;
@@ -119,6 +120,16 @@ public final class Presence implements RelaySource {
         if (advertisement != null) {
             publishRecord(advertisement);
         }
+    }
+
+    /** Publishes no record until {@link #resumePublishing}. Call it before {@link #start}. */
+    public void pausePublishing() {
+        isPublishPaused = true;
+    }
+
+    public void resumePublishing() {
+        isPublishPaused = false;
+        republishRecord();
     }
 
     public PresenceStatus getStatus() {
@@ -198,6 +209,9 @@ public final class Presence implements RelaySource {
     }
 
     private void publishRecord(Advertisement current) {
+        if (isPublishPaused) {
+            return;
+        }
         RouterRecord record = new RouterRecord(
                 context.identity().encryptionKeyPair().getPublicKey(),
                 current.endpoint(),

@@ -38,11 +38,26 @@ public final class RollbackDetector implements ErasableStorage {
         PrivateFiles.replaceFile(directory.resolve(ALARM_FILE), "");
     }
 
+    /** Returns whether a service was ever registered. */
+    public boolean hasChanges() {
+        return changes.hasChanges();
+    }
+
+    /** Makes the router unhealthy after a restore that included the count. It waits for the disk once. */
+    public void reportRestore() {
+        try {
+            PrivateFiles.replaceFile(alarmFile, "");
+            findProblem().ifPresent(LOG::error);
+        } catch (IOException exception) {
+            LOG.error("The data directory was restored from a backup, and {} cannot be written", alarmFile, exception);
+        }
+    }
+
     /** The problem outlasts restarts, until the operator deletes its file. Callable on any thread. */
     public Optional<String> findProblem() {
         return Files.exists(alarmFile)
                 ? Optional.of(
-                        "Registered services were lost or reverted, because state.db was damaged, emptied, deleted or restored from a backup. Register them again, then delete "
+                        "Registered services were lost or reverted, or may have been, because state.db was damaged, emptied, deleted or restored from a backup. Register them again, then delete "
                                 + alarmFile.getFileName() + " in the data directory.")
                 : Optional.empty();
     }
