@@ -43,6 +43,7 @@ final class RecordStore {
     private final NetworkParameters parameters;
     private final SettingsHistory history;
     private final int maxRecordCount;
+    private final RenewalKeys renewalKeys;
     private final Map<RoutingKey, SignedRecord> records = new HashMap<>();
     private final Map<RoutingKey, PendingWrite> pendingWrites = new HashMap<>();
 
@@ -81,6 +82,7 @@ final class RecordStore {
         this.environment = environment;
         parameters = network.parameters();
         this.history = history;
+        renewalKeys = new RenewalKeys(environment.crypto(), network);
         this.maxRecordCount = maxRecordCount;
         storedCounter =
                 environment.metrics().getCounter("floodfill_stored_records", "Record versions written to disk.");
@@ -172,10 +174,15 @@ final class RecordStore {
         return !records.containsKey(routingKey) && !pendingWrites.containsKey(routingKey);
     }
 
+    /** Returns whether {@code routingKey} has a record here, or is that of a held record's owner in an adjacent epoch. */
+    boolean isHeldKey(RoutingKey routingKey) {
+        return records.containsKey(routingKey) || renewalKeys.containsKey(routingKey);
+    }
+
     /** Returns whether a write may start. A full store still takes newer versions of the keys that it holds. */
     boolean hasCapacity(RoutingKey routingKey) {
         return pendingWriteCount < MAX_PENDING_WRITE_COUNT
-                && (records.containsKey(routingKey) || records.size() + pendingWrites.size() < maxRecordCount);
+                && (isHeldKey(routingKey) || records.size() + pendingWrites.size() < maxRecordCount);
     }
 
     /** Returns the fraction of the record limit that is in use. */
@@ -299,6 +306,7 @@ final class RecordStore {
                 parameters.computeResumeExpiryMillis(
                         header, previous == null ? 0 : previous.resumeExpiryMillis, environment.clock()));
         records.put(routingKey, record);
+        renewalKeys.addRecord(routingKey, record);
         entriesByKey.put(routingKey, entry);
         entriesByDeletionTime.add(entry);
         entriesBySequence.put(entry.sequence, entry);
@@ -308,6 +316,7 @@ final class RecordStore {
 
     private void removeRecord(RoutingKey routingKey) {
         records.remove(routingKey);
+        renewalKeys.removeRecord(routingKey);
         Entry entry = entriesByKey.remove(routingKey);
         if (entry != null) {
             entriesByDeletionTime.remove(entry);

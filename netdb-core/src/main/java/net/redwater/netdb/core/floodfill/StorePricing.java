@@ -52,7 +52,7 @@ final class StorePricing {
     /** Returns the price of the space for {@code routingKey}: nothing for a key that is held, and most for the last. */
     int getSpacePriceBits(RoutingKey routingKey) {
         double scarcity = (Math.min(1, store.getOccupancy()) - MAX_FREE_OCCUPANCY) / (1 - MAX_FREE_OCCUPANCY);
-        return scarcity <= 0 || store.findRecord(routingKey) != null
+        return scarcity <= 0 || store.isHeldKey(routingKey)
                 ? 0
                 : MIN_BITS + (int) Math.round(scarcity * (ProofOfWork.MAX_BITS - MIN_BITS));
     }
