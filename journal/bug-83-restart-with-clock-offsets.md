@@ -29,6 +29,14 @@ dates the query by its estimate of the floodfills' median clock, and the replica
 those from different samples, so they can differ by the whole spread of the clocks. A replica whose estimate is d seconds later than an
 origin's drops that origin's new queries for d seconds after its start. Health does not account for that.
 
-**Test.** `RestartWithClockOffsetsTest`, a known issue.
+**Test.** `RestartWithClockOffsetsTest`, with both offsets. 100 seeds of each passed once.
 
-**Fix.** None yet.
+**Fix.** A replica allows for the origin's estimate: it drops a query only if that is older than the process by more than the slowest eighth of its peers are behind its median, at most by the skew.
+With equal clocks that is 0.
+
+**Failed attempt.** The first version took that eighth from the samples of the median, and failed 1 of 25 seeds at 25 s. Those samples leave out unverified peers beyond half of the skew, and after
+a joint restart all are unverified, while the readers' medians are from before it.
+
+**Rejected without a trial.** Origins could date their queries by the latest plausible median. One liar could then choose a router's date in a poll, and recognize it in its tunnels' queries (R12).
+
+**Cost.** Where clocks differ, or an eighth of a restarted replica's sample lie, it may answer a query a second time that its previous process answered within that difference.

@@ -30,8 +30,9 @@ public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[]
             long networkId,
             SigningKeyPair keyPair,
             Challenge challenge,
-            DirectoryReply.Answer answer) {
-        byte[] message = createSignedMessage(networkId, challenge, answer);
+            DirectoryReply.Answer answer,
+            long wallMillis) {
+        byte[] message = createSignedMessage(networkId, challenge, answer, wallMillis);
         return new Attestation(answer, keyPair.publicKey(), crypto.sign(keyPair, message));
     }
 
@@ -51,14 +52,16 @@ public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[]
         return RecordKey.derive(crypto, RecordType.ROUTER, publicKey);
     }
 
-    boolean isAuthentic(CryptoSuite crypto, long networkId, Challenge challenge) {
-        return crypto.verify(publicKey, createSignedMessage(networkId, challenge, answer), signature);
+    /** The signature covers the whole time, which the answer truncates, so it fails if that is over 12 days from {@code wallMillis}. */
+    boolean isAuthentic(CryptoSuite crypto, long networkId, Challenge challenge, long wallMillis) {
+        return crypto.verify(publicKey, createSignedMessage(networkId, challenge, answer, wallMillis), signature);
     }
 
-    private static byte[] createSignedMessage(long networkId, Challenge challenge, DirectoryReply.Answer answer) {
+    private static byte[] createSignedMessage(
+            long networkId, Challenge challenge, DirectoryReply.Answer answer, long wallMillis) {
         ByteWriter writer = new ByteWriter().writeBytes(SIGNATURE_LABEL).writeLong(networkId);
         challenge.routingKey().write(writer);
         answer.writeFixedSize(writer.writeBytes(challenge.merkleRoot()));
-        return writer.toByteArray();
+        return writer.writeLong(answer.expandTimeMillis(wallMillis)).toByteArray();
     }
 }

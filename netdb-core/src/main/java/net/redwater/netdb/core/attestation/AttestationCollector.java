@@ -199,7 +199,10 @@ final class AttestationCollector {
                             .computeSignerKey(crypto)
                             .equals(reply.floodfill().routerKey())
                     && attestation.isAuthentic(
-                            crypto, context.network().parameters().networkId(), challenge);
+                            crypto,
+                            context.network().parameters().networkId(),
+                            challenge,
+                            context.environment().clock().getWallTimeMillis());
             return valid ? Optional.of(parsed) : Optional.empty();
         } catch (MalformedMessageException exception) {
             return Optional.empty();

@@ -40,7 +40,13 @@ public final class Attester {
     /** Returns the reply payload that attests to {@code answer}, which must have been read after the challenge arrived. */
     public byte[] createReply(Challenge challenge, DirectoryReply.Answer answer) {
         return new AttestReply(
-                        Attestation.sign(environment.crypto(), networkId, keyPair, challenge, answer),
+                        Attestation.sign(
+                                environment.crypto(),
+                                networkId,
+                                keyPair,
+                                challenge,
+                                answer,
+                                environment.clock().getWallTimeMillis()),
                         reserveIntervalMillis(answer.referral().proxyCount()))
                 .encode();
     }

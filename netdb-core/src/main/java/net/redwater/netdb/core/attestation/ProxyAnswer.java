@@ -67,7 +67,7 @@ public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attest
      * forwards no invalid signature, so the first one ends the verification with no answers.
      */
     public Map<Contact, DirectoryReply.Answer> verifyAnswers(
-            CryptoSuite crypto, long networkId, ProxyQuery query, List<Contact> replicas) {
+            CryptoSuite crypto, long networkId, ProxyQuery query, List<Contact> replicas, long wallMillis) {
         Challenge challenge =
                 new Challenge(query.routingKey(), MerkleTree.computeRoot(crypto, query.nonce(), merklePath));
         Map<Contact, DirectoryReply.Answer> answers = new LinkedHashMap<>();
@@ -75,7 +75,7 @@ public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attest
             RecordKey signerKey = attestation.computeSignerKey(crypto);
             for (Contact replica : replicas) {
                 if (replica.routerKey().equals(signerKey)) {
-                    if (!attestation.isAuthentic(crypto, networkId, challenge)) {
+                    if (!attestation.isAuthentic(crypto, networkId, challenge, wallMillis)) {
                         return Map.of();
                     }
                     answers.put(replica, attestation.answer());

@@ -310,7 +310,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     private OperationResult createResult(SignedRecord record, boolean confirmed) {
         if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
-            return new OperationResult.NotFound(confirmed);
+            boolean hasExpiredEarly = !record.isWithdrawal()
+                    && context.environment().clock().getWallTimeMillis()
+                            < record.getHeader().getLatestExpiryMillis();
+            return hasExpiredEarly ? ResultTimeCheck.EXPIRED_EARLY : new OperationResult.NotFound(confirmed);
         }
         try {
             RecordBody body = BodyCodec.decode(context.environment().crypto(), target, record);

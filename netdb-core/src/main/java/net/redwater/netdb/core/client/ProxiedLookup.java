@@ -208,7 +208,8 @@ final class ProxiedLookup {
                 context.environment().crypto(),
                 context.network().parameters().networkId(),
                 sent.query(),
-                groups.getMembers());
+                groups.getMembers(),
+                context.environment().clock().getWallTimeMillis());
         SignedRecord knownRecord = sent.route().record();
         byte[] record = answer.record().length == 0 && knownRecord != null ? knownRecord.getBytes() : answer.record();
         if (!tally.recordAttestedAnswers(attempt, answers, record)) {

@@ -135,7 +135,7 @@ final class RecordProbe {
         }
         // A lookup saves the newest version before it ends (R2), also one that it does not return.
         VersionMemory.SeenVersion seen = versionSlot.getHighestVersion();
-        if (result instanceof OperationResult.NotFound) {
+        if (result instanceof OperationResult.NotFound || result.equals(ResultTimeCheck.EXPIRED_EARLY)) {
             return new Version(seen.stamp(), 0, 0, readRecord);
         }
         boolean unreadable = result instanceof OperationResult.Rejected rejected

@@ -252,10 +252,18 @@ final class RecordSigner {
                 .reduce(nowMillis, Math::max);
     }
 
+    /** Returns a recent backward step of the network's time that {@link #choosePublishTimeMillis} cannot make up for, or 0. */
+    private long getRewindMillis() {
+        long retentionMillis =
+                parameters.getRetentionMillis(owner.getLookupTarget().getRecordType());
+        long rewindMillis = -environment.clock().getRecentAdjustmentMillis(retentionMillis);
+        return rewindMillis > parameters.maxClockSkewMillis() ? rewindMillis : 0;
+    }
+
     private SignedRecord signVersion(byte[] body, long version, long publishTimeMillis) {
         highestVersion = version;
-        SignedRecord record =
-                SignedRecord.sign(environment.crypto(), parameters, owner, version, publishTimeMillis, body);
+        SignedRecord record = SignedRecord.sign(
+                environment.crypto(), parameters, owner, version, publishTimeMillis, getRewindMillis(), body);
         // The publish need not wait for this write: if it is lost, the replicas show the higher version.
         versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
         return record;

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * floodfills have outvoted the system clock, and they may be the ones that are wrong or lying.
  */
 final class ResultTimeCheck {
+    /** The replicas have been read, and their newest record has expired. */
+    static final OperationResult EXPIRED_EARLY = new OperationResult.Unavailable(
+            "the record has expired, but it was signed while the network's time was set back, and may have replaced a live one");
+
     private final ClientContext context;
     private final Clock clock;
     private final RecordKey key;
@@ -68,6 +72,11 @@ final class ResultTimeCheck {
             return new OperationResult.Unavailable("the record was signed with a lifetime of "
                     + header.getLifetimeMillis() / 1000 + " s, and is older than the network's lifetime of "
                     + parameters.getLifetimeMillis(header.type()) / 1000 + " s");
+        }
+        if (body == null
+                && header.getRewindMillis() > 0
+                && findLivePart(found, latestMillis - header.getRewindMillis()) != null) {
+            return EXPIRED_EARLY;
         }
         // A service whose entry points have all expired is as unreachable as one whose record has.
         return body == null

@@ -108,6 +108,12 @@ public sealed interface DirectoryReply {
             return servicesOnly && recordType != RecordType.SERVICE ? 0 : groupMask;
         }
 
+        /** Returns the Unix time that is nearest to {@code wallMillis} among those which truncate to this answer's time. */
+        public long expandTimeMillis(long wallMillis) {
+            long earliestMillis = wallMillis - TIME_PERIOD_MILLIS / 2;
+            return earliestMillis + Math.floorMod(timeMillis - earliestMillis, TIME_PERIOD_MILLIS);
+        }
+
         public Answer withNewHotKeys(HotKeyList keys) {
             return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, keys);
         }

@@ -89,6 +89,11 @@ public final class Exchange {
         replayGuard.recordFirstStart();
     }
 
+    /** {@code supplier} returns by how much another router's estimate of the network's time may be behind this one's. */
+    public void setMedianLagSupplier(LongSupplier supplier) {
+        replayGuard.setMedianLagSupplier(supplier);
+    }
+
     public LoadControl getLoadControl() {
         return loadControl;
     }

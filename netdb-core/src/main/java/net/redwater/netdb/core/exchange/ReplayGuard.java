@@ -34,6 +34,7 @@ final class ReplayGuard {
     private final LongSupplier networkTimeMillis;
     private final long maxClockSkewMillis;
     private long startMillis;
+    private LongSupplier medianLagMillis = () -> 0;
 
     /** Oldest first. Only the newest is added to. */
     private final Deque<BloomFilter> filters = new ArrayDeque<>(0);
@@ -88,6 +89,10 @@ final class ReplayGuard {
         startMillis = Long.MIN_VALUE / 2;
     }
 
+    void setMedianLagSupplier(LongSupplier supplier) {
+        medianLagMillis = supplier;
+    }
+
     /** Returns false if the query has expired. That needs no key, since a forged nonce fails the decryption anyway. */
     boolean isTimely(long nonce) {
         if (!QueryNonces.isExpiring(nonce)) {
@@ -95,9 +100,12 @@ final class ReplayGuard {
         }
         long ageMillis = networkTimeMillis.getAsLong() - QueryNonces.getTimeMillis(nonce);
         // Each estimate of the time may be off by one skew. A query that is older than this process may have been
-        // answered by the previous one, whose filters are lost.
+        // answered by the previous one, whose filters are lost, but a new one looks as old as its origin's estimate is
+        // behind.
+        long excessMillis = ageMillis - (clock.getMonotonicMillis() - startMillis);
         return ageMillis >= -2 * maxClockSkewMillis
-                && ageMillis <= Math.min(getMaxAgeMillis(), clock.getMonotonicMillis() - startMillis);
+                && ageMillis <= getMaxAgeMillis()
+                && (excessMillis <= 0 || excessMillis <= Math.min(maxClockSkewMillis, medianLagMillis.getAsLong()));
     }
 
     /** A forward step of most floodfills ages no query, and an origin learns of it only at its next poll. */

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.runtime.ClockJump;
 import org.jspecify.annotations.Nullable;
 
 /** Closes the gaps for which the session reports suffice, and asks for the sessions that the others need (R7). */
@@ -113,15 +114,28 @@ final class CatchUp {
             RecordHeader header = record.getHeader();
             long ageMillis = nowMillis - gap.startMillis();
             if (hasRetentionPassed(gap, header.type())
-                    || CatchUpRules.supersedesEarlierSaves(
-                            header,
-                            publishMillisByKey.getOrDefault(routingKey, Long.MIN_VALUE) >= gap.startMillis(),
-                            clock.getWallTimeMillis() - ageMillis + parameters.maxClockSkewMillis())) {
+                    || (!mayClockVersionsHaveFallen()
+                            && CatchUpRules.supersedesEarlierSaves(
+                                    header,
+                                    publishMillisByKey.getOrDefault(routingKey, Long.MIN_VALUE) >= gap.startMillis(),
+                                    clock.getWallTimeMillis() - ageMillis + parameters.maxClockSkewMillis()))) {
                 return true;
             }
         }
         // A full store leaves out single keys of a region.
         return hasSkippedKeys && evaluatorFactory.get().isClosed(gap, KeyRegion.of(routingKey), nowMillis);
+    }
+
+    /**
+     * Returns whether a live router record may have a version above the present time, so that no date places another above it. A jump
+     * states only the sum of its steps, so any that is no clear advance may hide a forward step that has been undone.
+     */
+    boolean mayClockVersionsHaveFallen() {
+        long retentionMillis = parameters.getRetentionMillis(RecordType.ROUTER);
+        ClockJump jump = clock.getSharedJump()
+                .retainIfRecent(clock.getWallTimeMillis() + parameters.maxClockSkewMillis(), retentionMillis);
+        return clock.getRecentAdjustmentMillis(retentionMillis) < -parameters.maxClockSkewMillis()
+                || (!jump.equals(ClockJump.NONE) && jump.offsetMillis() <= parameters.maxClockSkewMillis());
     }
 
     /** Returns whether every version of {@code recordType} that {@code gap} may lack has expired. */

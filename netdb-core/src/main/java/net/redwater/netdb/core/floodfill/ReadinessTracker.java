@@ -156,7 +156,8 @@ final class ReadinessTracker {
      */
     boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
         KeyRegion key = KeyRegion.of(routingKey);
-        boolean needsCatchUp = !CatchUpRules.mayAcknowledgeInGap(record.getHeader());
+        boolean needsCatchUp =
+                !CatchUpRules.mayAcknowledgeInGap(record.getHeader()) || catchUp.mayClockVersionsHaveFallen();
         boolean isAdmitted = !needsCatchUp || isDiskUsable();
         for (Gap gap : state.gaps) {
             if (gap.region().intersects(key)) {

@@ -263,6 +263,11 @@ public final class Membership implements MembershipView, RequestHandler {
         return context.getSlotClockMillis();
     }
 
+    /** Returns by how much another router's estimate of {@link #getMedianTimeMillis} may be behind, because clocks differ. */
+    public long getMedianLagMillis() {
+        return context.clockOffsets().getLagMillis();
+    }
+
     @Override
     public long getMedianClockLeadMillis() {
         return getMedianTimeMillis() - context.getWallMillis();

@@ -110,6 +110,7 @@ public final class RouterNode {
                 loadControl,
                 loadControl.getRedundancyBudget(),
                 options.membershipCache());
+        exchange.setMedianLagSupplier(membership::getMedianLagMillis);
         floodfillServer = new FloodfillServer(
                 environment, network, identity, membership, directChannel, loadControl, options.maxRecordCount());
         clientFactory = new ClientFactory(environment, network, identity, membership, loadControl);

@@ -100,7 +100,7 @@ public record NetworkParameters(
             return header.expiresAtMillis();
         }
         long rewindMillis = Math.max(0, -clock.getRecentAdjustmentMillis(getRetentionMillis(header.type())));
-        return Math.max(previousMillis, header.expiresAtMillis() + rewindMillis);
+        return Math.max(previousMillis, header.expiresAtMillis() + Math.max(rewindMillis, header.getRewindMillis()));
     }
 
     /** Applies {@link VersionTerms#isResumedAfter} with this network's clock skew. */

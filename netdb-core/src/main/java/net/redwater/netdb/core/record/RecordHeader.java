@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The signed part of a record. Times are Unix milliseconds by the publisher's clock.
  *
  * @param delegation names the key that signs this header, or is null if {@code publicKey} does
+ * @param rewindExponent 0, or n if the publisher knew that the network's time had just been set back by up to 2^n seconds
  */
 public record RecordHeader(
         long networkId,
@@ -19,7 +20,8 @@ public record RecordHeader(
         long publishTimeMillis,
         long expiresAtMillis,
         byte[] bodyHash,
-        @Nullable Delegation delegation) {
+        @Nullable Delegation delegation,
+        int rewindExponent) {
     /** The size without a delegation. */
     public static final int BYTES = 98;
 
@@ -29,8 +31,35 @@ public record RecordHeader(
     private static final int DIRECT_FORMAT = 1;
     private static final int DELEGATED_FORMAT = 2;
 
+    private static final int FORMAT_BITS = 2;
+    private static final int MAX_REWIND_EXPONENT = 40;
+
+    public RecordHeader(
+            long networkId,
+            RecordType type,
+            byte[] publicKey,
+            long version,
+            long publishTimeMillis,
+            long expiresAtMillis,
+            byte[] bodyHash,
+            @Nullable Delegation delegation) {
+        this(networkId, type, publicKey, version, publishTimeMillis, expiresAtMillis, bodyHash, delegation, 0);
+    }
+
+    /** Rounds up, so that the step fits the spare bits of the first byte, and a body of any size still fits its record. */
+    static int computeRewindExponent(long rewindMillis) {
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(rewindMillis / 1000);
+        return rewindMillis == 0 ? 0 : Math.max(1, Math.min(MAX_REWIND_EXPONENT, bitCount));
+    }
+
     static RecordHeader read(ByteReader reader) {
-        int formatVersion = reader.readU8();
+        int firstByte = reader.readU8();
+        int formatVersion = firstByte & ((1 << FORMAT_BITS) - 1);
+        int rewindExponent = firstByte >> FORMAT_BITS;
+        if (rewindExponent > MAX_REWIND_EXPONENT) {
+            throw new MalformedMessageException(
+                    "rewind exponent is " + rewindExponent + ", expected at most " + MAX_REWIND_EXPONENT);
+        }
         if (formatVersion != DIRECT_FORMAT && formatVersion != DELEGATED_FORMAT) {
             throw new MalformedMessageException("record format version is " + formatVersion + ", expected "
                     + DIRECT_FORMAT + " or " + DELEGATED_FORMAT);
@@ -49,12 +78,13 @@ public record RecordHeader(
                 readInteger(reader, "publish time", 0),
                 readInteger(reader, "expiry", 0),
                 reader.readBytes(CryptoSuite.HASH_BYTES),
-                formatVersion == DELEGATED_FORMAT ? Delegation.read(reader, publicKey) : null);
+                formatVersion == DELEGATED_FORMAT ? Delegation.read(reader, publicKey) : null,
+                rewindExponent);
     }
 
     public byte[] encode() {
         ByteWriter writer = new ByteWriter(getByteCount())
-                .writeU8(delegation == null ? DIRECT_FORMAT : DELEGATED_FORMAT)
+                .writeU8(rewindExponent << FORMAT_BITS | (delegation == null ? DIRECT_FORMAT : DELEGATED_FORMAT))
                 .writeLong(networkId)
                 .writeU8(type.getCode())
                 .writeBytes(publicKey)
@@ -71,6 +101,21 @@ public record RecordHeader(
 
     public long getLifetimeMillis() {
         return expiresAtMillis - publishTimeMillis;
+    }
+
+    /**
+     * Returns by how much the record's times are too early if the backward step that its publisher knew of is undone. It gives
+     * a delegated key no effect beyond its delegation.
+     */
+    public long getRewindMillis() {
+        long maxMillis =
+                delegation == null ? Long.MAX_VALUE : Math.max(0, delegation.getExpiresAtMillis() - expiresAtMillis);
+        return rewindExponent == 0 ? 0 : Math.min(maxMillis, 1000L << rewindExponent);
+    }
+
+    /** Returns the time until which a version that this one supersedes may be live. */
+    public long getLatestExpiryMillis() {
+        return expiresAtMillis + getRewindMillis();
     }
 
     public boolean isExpired(long nowMillis) {

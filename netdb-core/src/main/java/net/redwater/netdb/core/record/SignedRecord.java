@@ -44,6 +44,18 @@ public final class SignedRecord {
             long version,
             long publishTimeMillis,
             byte[] body) {
+        return sign(crypto, parameters, owner, version, publishTimeMillis, 0, body);
+    }
+
+    /** Also states {@code rewindMillis}, a recent backward step of the network's time. */
+    public static SignedRecord sign(
+            CryptoSuite crypto,
+            NetworkParameters parameters,
+            Identity owner,
+            long version,
+            long publishTimeMillis,
+            long rewindMillis,
+            byte[] body) {
         RecordType type = owner.getLookupTarget().getRecordType();
         Delegation delegation = owner.delegation();
         byte[] header = new RecordHeader(
@@ -56,7 +68,8 @@ public final class SignedRecord {
                                 publishTimeMillis + parameters.getLifetimeMillis(type),
                                 delegation == null ? Long.MAX_VALUE : delegation.getExpiresAtMillis()),
                         crypto.hash(body),
-                        delegation)
+                        delegation,
+                        RecordHeader.computeRewindExponent(rewindMillis))
                 .encode();
         return decode(
                 crypto,

@@ -11,7 +11,7 @@ public record VersionTerms(long version, long publishTimeMillis, long expiresAtM
         return new VersionTerms(
                 header.version(),
                 header.publishTimeMillis(),
-                header.expiresAtMillis(),
+                header.getLatestExpiryMillis(),
                 delegation == null ? RecordHeader.MAX_INTEGER : delegation.getMaxVersion());
     }
 

@@ -149,6 +149,14 @@ public final class NetworkClock implements Clock, Scheduler {
         storedTimeMillis = Math.max(storedTimeMillis, wallMillis);
     }
 
+    /** Returns the backward jump from the stored time to the system time, until the first verification. */
+    public ClockJump getJumpFromStoredTime() {
+        long systemMillis = getSystemTimeMillis() - getContinuousMillis();
+        return storedTimeMillis > systemMillis
+                ? new ClockJump(systemMillis, systemMillis - storedTimeMillis)
+                : ClockJump.NONE;
+    }
+
     /** Makes the current wall time the reference of {@link #getRecentAdjustmentMillis}, or once a later stored time. */
     public void acceptAdjustments() {
         long wallMillis = getWallTimeMillis();

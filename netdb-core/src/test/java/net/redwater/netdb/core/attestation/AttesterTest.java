@@ -29,6 +29,7 @@ class AttesterTest {
     private final TestHost host = network.addHost();
     private final RouterIdentity identity = RouterIdentity.derive(crypto, new byte[32]);
     private final Contact replica = Contact.of(identity, host.getEndpoint());
+    private final long wallMillis = host.getEnvironment().clock().getWallTimeMillis();
     private double queueDelayMillis;
     private final Attester attester = new Attester(
             host.getEnvironment(),
@@ -51,15 +52,15 @@ class AttesterTest {
         Contact otherReplica =
                 new Contact(new RecordKey(replica.getPosition(), 0, 0, 0), replica.encryptionKey(), replica.endpoint());
 
-        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, query, List.of(replica)))
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, query, List.of(replica), wallMillis))
                 .isEqualTo(Map.of(replica, ANSWER));
-        assertThat(answer.verifyAnswers(crypto, NETWORK_ID + 1, query, List.of(replica)))
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID + 1, query, List.of(replica), wallMillis))
                 .isEmpty();
-        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, otherKey, List.of(replica)))
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, otherKey, List.of(replica), wallMillis))
                 .isEmpty();
-        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, otherNonce, List.of(replica)))
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, otherNonce, List.of(replica), wallMillis))
                 .isEmpty();
-        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, query, List.of(otherReplica)))
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, query, List.of(otherReplica), wallMillis))
                 .isEmpty();
     }
 
@@ -73,16 +74,27 @@ class AttesterTest {
                 new DirectoryReply.Answer(ANSWER.stamp(), ReplicaGroups.ALL_GROUPS, ANSWER.referral(), TIME_MILLIS),
                 new DirectoryReply.Answer(ANSWER.stamp(), 2, Referral.NONE, TIME_MILLIS))) {
             Attestation altered = new Attestation(answer, signed.publicKey(), signed.signature());
-            assertThat(createAnswer(altered).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica)))
+            assertThat(createAnswer(altered).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica), wallMillis))
                     .isEmpty();
         }
+    }
+
+    /** The answer's time wraps after 2^21 s. */
+    @Test
+    void attestationDoesNotCountForAReaderWhoseTimeDiffersByOneWrap() {
+        ProxyAnswer answer = createAnswer(requestAttestation(new DirectoryReply.Answer(ANSWER.stamp(), wallMillis))
+                .attestation());
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, query, List.of(replica), wallMillis + 60_000))
+                .hasSize(1);
+        assertThat(answer.verifyAnswers(crypto, NETWORK_ID, query, List.of(replica), wallMillis + (1000L << 21)))
+                .isEmpty();
     }
 
     @Test
     void repeatedAttestationCountsOnce() {
         Attestation signed = requestAttestation(ANSWER).attestation();
 
-        assertThat(createAnswer(signed, signed).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica)))
+        assertThat(createAnswer(signed, signed).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica), wallMillis))
                 .hasSize(1);
     }
 

@@ -136,7 +136,8 @@ class ClockComparisonTest {
         List<Long> remainingVerifiedOffsets = new ArrayList<>(verifiedOffsets);
         List<ClockComparison.Sample> samples = new ArrayList<>();
         for (Long offset : offsets) {
-            samples.add(new ClockComparison.Sample(offset, remainingVerifiedOffsets.remove(offset), ClockJump.NONE));
+            samples.add(
+                    new ClockComparison.Sample(offset, remainingVerifiedOffsets.remove(offset), ClockJump.NONE, false));
         }
         return new ClockComparison(samples, peerCount, ownOffset, silentCount, 0, MAX_SKEW_MILLIS);
     }

@@ -17,6 +17,7 @@ import net.jqwik.api.constraints.Size;
 import net.redwater.netdb.core.runtime.Clock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordFormatTest {
@@ -138,5 +139,17 @@ class RecordFormatTest {
                 .hasMessageContaining("rwcp")
                 .message()
                 .doesNotContain(key.text());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 2000", "63999, 64000", "64000, 128000", "9000000000000000, 1099511627776000"})
+    void rewindIsRoundedUpAndTakesNoSpace(long rewindMillis, long expectedMillis) {
+        TestRecords signer = new TestRecords("service");
+        SignedRecord record = SignedRecord.sign(
+                signer.crypto, TestRecords.PARAMETERS, signer.service, 1, 1, rewindMillis, new byte[0]);
+
+        assertThat(record.isIntact(signer.crypto)).isTrue();
+        assertThat(record.getHeader().getRewindMillis()).isEqualTo(expectedMillis);
+        assertThat(record.getBytes()).hasSize(SignedRecord.OVERHEAD_BYTES);
     }
 }

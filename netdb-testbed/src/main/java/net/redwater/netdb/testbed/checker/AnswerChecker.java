@@ -32,7 +32,11 @@ final class AnswerChecker {
         if (!lookup.isAnswer()) {
             return;
         }
-        Operation save = key.retainIfLive(key.findNewestSave(lookup.startMicros() - allowanceMicros), lookup, truth);
+        // A version that had expired when it was saved is no reason to deny its predecessor.
+        Operation newestSave = key.findNewestSave(
+                lookup.startMicros() - allowanceMicros,
+                candidate -> lookup.isFound() || !truth.getClockBounds().isExpiredAtStart(candidate));
+        Operation save = key.retainIfLive(newestSave, lookup, truth);
         if (save != null) {
             checkAnswer(lookup, save, key);
         }

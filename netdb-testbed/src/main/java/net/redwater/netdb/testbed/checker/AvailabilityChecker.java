@@ -74,7 +74,8 @@ final class AvailabilityChecker {
 
     private boolean isExpiryAmbiguous(Operation lookup, KeyHistory key) {
         return key.streamSaves().anyMatch(save -> truth.getClockBounds().isExpiryAmbiguous(lookup, save))
-                || truth.isAbsenceUnprovenAfterSuspend(lookup, key);
+                || truth.isAbsenceUnprovenAfterSuspend(lookup, key)
+                || truth.isAbsenceUnprovenAfterRewind(lookup, key);
     }
 
     /** Returns whether the router is connected to a majority of the floodfills (R15), and can have a table and a tunnel. */

@@ -48,6 +48,11 @@ record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifet
                 && save.expiresAtMillis() > lookup.startMicros() / 1000 - usualErrorMillis;
     }
 
+    /** Returns whether the record of {@code publish} had expired when it began, on every clock within the tolerated error. */
+    boolean isExpiredAtStart(Operation publish) {
+        return getExpiryMillis(publish) <= publish.startMicros() / 1000 - maxErrorMillis;
+    }
+
     /** Returns the expiry of a service's publish, which the history has only if it was saved. */
     long getExpiryMillis(Operation publish) {
         return publish.expiresAtMillis() != 0

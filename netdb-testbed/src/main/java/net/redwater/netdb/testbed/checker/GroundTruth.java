@@ -104,6 +104,32 @@ final class GroundTruth {
                 });
     }
 
+    /**
+     * Returns whether the reader must not deny the key, because its newest version was signed while half of the floodfills had stepped
+     * back, and so may have expired before its predecessor. The record states that step, rounded up to less than twice its size.
+     */
+    boolean isAbsenceUnprovenAfterRewind(Operation lookup, KeyHistory key) {
+        if (lookup.outcome().getStatus() != OperationResult.Status.UNAVAILABLE) {
+            return false;
+        }
+        Operation save = key.findNewestSave(lookup.startMicros());
+        return key.streamPublishes()
+                .filter(publish -> publish.startMicros() <= lookup.endMicros()
+                        && (save == null || publish.version() >= save.version()))
+                .anyMatch(publish -> hasMajorityRewind(publish, lookup.startMicros()));
+    }
+
+    private boolean hasMajorityRewind(Operation publish, long timeMicros) {
+        long minStepMillis = (timeMicros - publish.endMicros()) / 1000 - clockBounds.maxRetentionMillis();
+        List<RouterTimeline> table = getListedFloodfills(publish.startMicros());
+        long rewoundCount = table.stream()
+                .filter(floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
+                        && -step.clockStepMillis() > Math.max(0, minStepMillis)
+                        && step.overlaps(publish.startMicros(), publish.endMicros())))
+                .count();
+        return 2 * rewoundCount >= table.size();
+    }
+
     /** Returns whether half of the floodfills that could verify the clock after {@code suspend} were suspended or down during it. */
     private boolean wereHalfOfClocksInterrupted(FaultInterval suspend, long verifiedByMicros) {
         int interruptedCount = 0;

@@ -150,8 +150,8 @@ final class KeyHistory {
                                         || (newer.outcome().isFailure()
                                                 && truth.spansClockCorrection(newer)
                                                 && truth.sharesMajorityClockError(newer)))
-                                && (clocks.getExpiryMillis(newer) > newer.startMicros() / 1000 - clocks.maxErrorMillis()
-                                        || truth.sharesMajorityClockError(newer)));
+                                && (!clocks.isExpiredAtStart(newer)
+                                        || (!lookup.isAnswer() && truth.sharesMajorityClockError(newer))));
         return replacedByExpired ? null : save;
     }
 

@@ -28,6 +28,35 @@ class MajorityClockErrorTest {
         assertThat(run.countFindings(FindingKind.WRONG_ANSWER)).isEqualTo(wrongAnswerCount);
     }
 
+    /** The second version has expired by the true time when it is saved, and the first is live. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 1"})
+    void versionOfASlowTimeExcusesAFailureButNoDenialOfItsPredecessor(boolean denied, int violationCount) {
+        long version = run.addSave(800, true) + 1;
+        run.addClockStep(-810, 810, 820, SyntheticRun.PUBLISHER);
+        run.addClockStep(-810, 810, 820, IntStream.range(0, 12).toArray());
+        run.addPublish(815, version, new OperationResult.Saved(SyntheticRecords.createRecord(version, 5000), true));
+        run.addLookup(860, denied ? new OperationResult.NotFound(true) : UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.WRONG_ANSWER) + run.countFindings(FindingKind.LOOKUP_AVAILABILITY))
+                .isEqualTo(violationCount);
+    }
+
+    /** The record has expired at 675 s. */
+    @ParameterizedTest
+    @CsvSource({"12, -3600, false, 0", "11, -3600, false, 1", "12, -400, false, 1", "12, -3600, true, 1"})
+    void expiredVersionExcusesAFailureOnlyIfItIsTheNewestAndMayStateARewind(
+            int floodfillCount, int stepSeconds, boolean replaced, int violationCount) {
+        stepClocks(SyntheticRun.PUBLISHER, floodfillCount, stepSeconds);
+        run.addSave(15, true);
+        if (replaced) {
+            run.addSave(40, true);
+        }
+        run.addLookup(800, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
     @Test
     void excusesNoRejection() {
         run.addSave(1, true);

@@ -29,8 +29,12 @@ public final class SyntheticRecords {
     }
 
     public static SignedRecord createRecord(long version) {
+        return createRecord(version, version);
+    }
+
+    public static SignedRecord createRecord(long version, long publishTimeMillis) {
         byte[] body = createBody(version).encode();
-        return SignedRecord.sign(CRYPTO, PARAMETERS, OWNER, version, version, body);
+        return SignedRecord.sign(CRYPTO, PARAMETERS, OWNER, version, publishTimeMillis, body);
     }
 
     public static OperationResult createFound(long version, boolean confirmed) {

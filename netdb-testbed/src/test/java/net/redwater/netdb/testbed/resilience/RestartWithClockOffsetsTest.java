@@ -9,19 +9,19 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routers estimate the median of the floodfills' clocks from different samples, so their estimates differ by up to the skew. */
 class RestartWithClockOffsetsTest {
     private static final int FLOODFILL_COUNT = 8;
 
-    @Test
-    @KnownIssue(bug = "83", failure = "failed lookups")
-    void restartedFloodfillsAnswerOnceTheyAreHealthy() {
+    @ParameterizedTest
+    @ValueSource(longs = {14_000, 25_000})
+    void restartedFloodfillsAnswerOnceTheyAreHealthy(long offsetMillis) {
         List<OperationResult> results = new ArrayList<>();
         for (long seed = 1; seed <= 4; seed++) {
-            results.addAll(runLookupsAfterRestart(seed));
+            results.addAll(runLookupsAfterRestart(seed, offsetMillis));
         }
 
         assertThat(results)
@@ -30,7 +30,7 @@ class RestartWithClockOffsetsTest {
                 .isEmpty();
     }
 
-    private static List<OperationResult> runLookupsAfterRestart(long seed) {
+    private static List<OperationResult> runLookupsAfterRestart(long seed, long offsetMillis) {
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .seed(seed)
                 .floodfillCount(FLOODFILL_COUNT)
@@ -39,17 +39,17 @@ class RestartWithClockOffsetsTest {
         List<SimulatedRouter> floodfills = network.getRouters().subList(0, FLOODFILL_COUNT);
         List<SimulatedRouter> readers = network.getRouters()
                 .subList(FLOODFILL_COUNT, network.getRouters().size());
-        floodfills.forEach(
-                floodfill -> floodfill.setClockOffsetMillis(floodfill.getIndex() % 2 == 0 ? -14_000 : 14_000));
+        floodfills.forEach(floodfill ->
+                floodfill.setClockOffsetMillis(floodfill.getIndex() % 2 == 0 ? -offsetMillis : offsetMillis));
         network.getRouters().forEach(SimulatedRouter::start);
-        network.runUntilHealthy();
+        waitUntilOperational(network);
         network.advanceTime(90_000);
         ServiceIdentity service = network.createService();
         assertSaved(readers.get(0), service, network.createRecord());
 
         floodfills.forEach(SimulatedRouter::crash);
         floodfills.forEach(SimulatedRouter::start);
-        network.runUntilHealthy();
+        waitUntilOperational(network);
         network.advanceTime(5000);
 
         List<OperationResult> results = new ArrayList<>();
@@ -57,5 +57,14 @@ class RestartWithClockOffsetsTest {
         network.advanceTime(DirectoryAssertions.OPERATION_TIMEOUT_MILLIS);
         assertThat(results).hasSameSizeAs(readers);
         return results;
+    }
+
+    /** Health also reports a clock that is over half of the skew from a router's median. */
+    private static void waitUntilOperational(SimulatedNetwork network) {
+        network.runUntil(
+                () -> network.getRouters().stream()
+                        .flatMap(router -> router.getNode().getStatus().problems().stream())
+                        .allMatch(problem -> problem.startsWith("The clock is")),
+                120_000);
     }
 }

@@ -80,6 +80,9 @@ public final class ClockVerifier {
 
     /** Checks the clock against the voters of a poll. */
     public void handlePollComparison(ClockComparison comparison) {
+        if (local.getRoster().findMember(context.getOwnPosition()) != null) {
+            history.saveVerifiedTime();
+        }
         if (comparison.samples().isEmpty() || (probing && everVerified)) {
             return;
         }
@@ -240,16 +243,21 @@ public final class ClockVerifier {
         if (everVerified && !hadRecentAdjustment) {
             clock.acceptAdjustments();
         }
+        ClockJump earlierJump = clock.getAdjustmentJump();
         clock.adjustTime(adjustmentMillis, everVerified ? peerGainMillis : 0);
         clock.setSharedJump(sharedJump);
-        // After a suspend of this machine alone, no record has a time that the network has left.
+        // After a suspend of this machine alone, no record has a time that the network has left. If the peers have
+        // gained
+        // no time, this router has instead undone an earlier adjustment.
         if (!everVerified
                 || (adjustmentMillis > 0
-                        && !hadRecentAdjustment
+                        && (!hadRecentAdjustment || 2 * peerGainMillis > adjustmentMillis)
                         && areMostContinuous(replies, Math.min(adjustmentMillis, retentionMillis)))) {
             clock.acceptAdjustments();
             if (!sharedJump.equals(ClockJump.NONE)) {
                 clock.restoreAdjustment(sharedJump);
+            } else if (hadRecentAdjustment) {
+                clock.restoreAdjustment(earlierJump);
             } else if (!everVerified
                     && clock.isSystemClockVerified()
                     && Math.abs(inheritedJump.offsetMillis()) > getMaxSkewMillis()) {
@@ -323,6 +331,9 @@ public final class ClockVerifier {
             long offsetMillis = sample.offsetMillis() + adjustmentMillis;
             if (sample.verified() || context.isOffsetTolerable(offsetMillis)) {
                 context.clockOffsets().addPollSample(offsetMillis);
+            }
+            if (Math.abs(offsetMillis) <= getMaxSkewMillis()) {
+                context.clockOffsets().addToleratedSample(offsetMillis);
             }
         }
     }

@@ -28,7 +28,7 @@ public record ClockComparison(
     }
 
     /** One peer's {@link PeerTime}. The offset is the wall time when the request was sent minus the peer's time. */
-    public record Sample(long offsetMillis, boolean verified, ClockJump jump) {}
+    public record Sample(long offsetMillis, boolean verified, ClockJump jump, boolean jumpEstimated) {}
 
     /** The local time at which a request was sent. */
     public record Start(MembershipContext context, long startMillis, int revision) {
@@ -48,7 +48,11 @@ public record ClockComparison(
             int peerCount = sample.peers().size();
             return new ClockComparison(
                     times.stream()
-                            .map(time -> new Sample(startMillis - time.wallMillis(), time.clockVerified(), time.jump()))
+                            .map(time -> new Sample(
+                                    startMillis - time.wallMillis(),
+                                    time.clockVerified(),
+                                    time.jump(),
+                                    time.jumpEstimated()))
                             .toList(),
                     peerCount,
                     sample.includesSelf() ? OptionalLong.of(clock.getCorrectionMillis()) : OptionalLong.empty(),
@@ -61,7 +65,12 @@ public record ClockComparison(
     /** Returns the comparison with the times that the peers would show without their jumps. No one vouches for those. */
     public ClockComparison undoJumps() {
         List<Sample> formerSamples = samples.stream()
-                .map(peer -> new Sample(peer.offsetMillis() + peer.jump().offsetMillis(), false, ClockJump.NONE))
+                .map(peer -> new Sample(
+                        peer.offsetMillis()
+                                + (peer.jumpEstimated() ? 0 : peer.jump().offsetMillis()),
+                        false,
+                        ClockJump.NONE,
+                        false))
                 .toList();
         return new ClockComparison(
                 formerSamples, peerCount, ownOffsetMillis, silentCount, roundTripMillis, maxSkewMillis);

@@ -1,7 +1,10 @@
 package net.redwater.netdb.core.membership.state;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.OptionalLong;
+import java.util.Queue;
 
 /** The median of the latest differences between the local wall time and the peers' system clocks. */
 public final class ClockOffsetEstimator {
@@ -11,10 +14,16 @@ public final class ClockOffsetEstimator {
     /** A minute of heartbeats, which puts the median of clocks that are off by up to 20 s within about 3 s. */
     private static final int HEARTBEAT_SAMPLE_COUNT = 63;
 
+    /** The size of a full probe. */
+    private static final int TOLERATED_SAMPLE_COUNT = 32;
+
     private long[] offsets = {};
     private long medianMillis;
     private long uncertaintyMillis;
     private long agreedOffsetMillis;
+
+    /** Also those of unverified peers: after a restart of the network, other routers still date their queries by them. */
+    private final Queue<Long> toleratedOffsets = new ArrayDeque<>();
 
     public void addPollSample(long offsetMillis) {
         addSample(offsetMillis, Math.max(POLL_SAMPLE_COUNT, offsets.length));
@@ -22,6 +31,14 @@ public final class ClockOffsetEstimator {
 
     public void addHeartbeatSample(long offsetMillis) {
         addSample(offsetMillis, HEARTBEAT_SAMPLE_COUNT);
+    }
+
+    /** Adds an offset within the skew for {@link #getLagMillis}, whether or not it counts in the median. */
+    public void addToleratedSample(long offsetMillis) {
+        toleratedOffsets.add(offsetMillis);
+        if (toleratedOffsets.size() > TOLERATED_SAMPLE_COUNT) {
+            toleratedOffsets.remove();
+        }
     }
 
     public OptionalLong getMedianMillis() {
@@ -38,8 +55,20 @@ public final class ClockOffsetEstimator {
         return agreedOffsetMillis;
     }
 
+    /** Returns how far the slowest eighth of the peers are behind the median. Another router's median is rarely further behind. */
+    public long getLagMillis() {
+        return toleratedOffsets.stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(toleratedOffsets.size() / 8)
+                .mapToLong(offsetMillis ->
+                        Math.max(0, offsetMillis - getMedianMillis().orElse(0)))
+                .findFirst()
+                .orElse(0);
+    }
+
     public void clearSamples() {
         offsets = new long[0];
+        toleratedOffsets.clear();
     }
 
     private void addSample(long offsetMillis, int maxSampleCount) {

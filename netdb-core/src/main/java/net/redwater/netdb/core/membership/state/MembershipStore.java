@@ -17,6 +17,7 @@ public final class MembershipStore {
         CANDIDATE('c'),
         FORMER_MEMBER('f'),
         CLOCK('t'),
+        VERIFIED_TIME('v'),
         MAJORITY_CONTACT('m'),
         SPLIT_START('s'),
         LOSS_START('l'),

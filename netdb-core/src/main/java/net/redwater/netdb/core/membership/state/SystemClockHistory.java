@@ -14,6 +14,7 @@ public final class SystemClockHistory {
     private final NetworkClock clock;
     private final MembershipStore store;
     private final long windowMillis;
+    private final long maxSkewMillis;
 
     /**
      * Excludes the steps that this process has detected since its latest verification. Null while the system clock is not known to
@@ -24,13 +25,17 @@ public final class SystemClockHistory {
     /** Whether the floodfills had confirmed the time to which the stored jump led. */
     private boolean storedJumpVerified;
 
+    private long savedTimeMillis;
+
     public SystemClockHistory(MembershipContext context, MembershipStore store) {
         this.store = store;
         clock = context.clock();
         windowMillis = context.getParameters().getMaxRetentionMillis();
+        maxSkewMillis = context.getParameters().maxClockSkewMillis();
     }
 
     public void load() {
+        store.loadTimes(MembershipStore.RowKind.VERIFIED_TIME).forEach(clock::recordStoredTime);
         for (PeerTime time : store.load(MembershipStore.RowKind.CLOCK, bytes -> PeerTime.read(new ByteReader(bytes)))) {
             // After a time equal to its size, a jump that no one confirmed looks the same as one that has been undone.
             ClockJump jump = time.clockVerified()
@@ -47,12 +52,30 @@ public final class SystemClockHistory {
     /** Omits a jump that the floodfills have refuted: the next process could not tell whether it has been undone. */
     public void save() {
         boolean refuted = clock.isVerified() && !clock.isSystemClockVerified();
-        PeerTime time = refuted ? new PeerTime(clock.getSystemTimeMillis(), false, ClockJump.NONE) : getTime();
+        PeerTime time = new PeerTime(
+                clock.getSystemTimeMillis(), clock.isSystemClockVerified(), refuted ? ClockJump.NONE : getJump());
         store.put(MembershipStore.RowKind.CLOCK, 0, time.write(new ByteWriter()).toByteArray());
     }
 
+    /** Keeps the stored wall time current, so that the next process notices a backward step while it was stopped. */
+    public void saveVerifiedTime() {
+        long wallMillis = clock.getWallTimeMillis();
+        if (clock.isVerified() && Math.abs(wallMillis - savedTimeMillis) > maxSkewMillis / 2) {
+            savedTimeMillis = wallMillis;
+            store.putTime(MembershipStore.RowKind.VERIFIED_TIME, wallMillis);
+        }
+    }
+
+    /** Routers that start together verify each other at once, so a start behind the stored time is stated before any verification. */
     public PeerTime getTime() {
-        return new PeerTime(clock.getSystemTimeMillis(), clock.isSystemClockVerified(), getJump());
+        ClockJump jump = getJump();
+        ClockJump startJump = clock.getJumpFromStoredTime();
+        boolean isStartStated = jump.equals(ClockJump.NONE) && startJump.offsetMillis() < -maxSkewMillis;
+        return new PeerTime(
+                clock.getSystemTimeMillis(),
+                clock.isSystemClockVerified(),
+                isStartStated ? startJump : jump,
+                isStartStated);
     }
 
     public ClockJump getJump() {
