@@ -19,7 +19,7 @@
 
 The first version also refused a master key's millisecond versions below the retirement. Six tests of resumed services failed, and that key is never retired, so only delegated versions are refused.
 
-**Test.** `RetirementTest` covers four rotations among 40 floodfills, a restart of all of them, and two hostile replicas. `RetirementStoreTest` covers the bound, and `ProxyAnswerTest` a proxy. `RetiredKeyMemoryTest` had asserted that
+**Test.** `RetirementTest` covers four rotations among 40 floodfills, a restart of all of them, and two hostile replicas. `RetirementStoreTest` covers the bound, and `ProxyAnswerTest` a proxy. On real processes, both publishes of the script are `REJECTED`. `RetiredKeyMemoryTest` had asserted that
 replicas forget, and now erases their disks to test the clients' memory.
 
 **Cost.** A new request type, and a new table in `records.db` of at most 10,000 records. One more write per delegation and replica. Each holder sends about 10 offers a day per retirement (calculated), also for a running delegated service. A lookup of a
@@ -27,3 +27,4 @@ withdrawn or lapsed delegated service fetches its last record. Floodfills keep t
 
 **What remains.** Retirements are free to create, so no bounded store can keep all of them. Later ones cannot evict one for 30 days, the default validity of a delegation. But 10,000 earlier ones near its routing key
 keep it out, and a hostile floodfill can backdate those. A retirement is also lost with all its holders' disks. Clients that have seen it are not affected.
+`RetirementStoreTest.retirementIsKeptAlthoughEarlierOnesFillTheStore` is expected to fail. Evicting the oldest instead would let a thief flush a retirement after the fact.

@@ -14,6 +14,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.TestHost;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class RetirementStoreTest {
@@ -44,6 +45,19 @@ class RetirementStoreTest {
         putRetirement("newest", 1);
 
         assertHeld(first, putRetirement("earlier", 5));
+    }
+
+    @Test
+    @KnownIssue(bug = "43", failure = "retirement of the service")
+    void retirementIsKeptAlthoughEarlierOnesFillTheStore() {
+        putRetirement("first", 3);
+        putRetirement("second", 2);
+
+        SignedRecord record = putRetirement("service", 1);
+
+        assertThat(store.findRetirement(getRoutingKey(record)))
+                .as("retirement of the service")
+                .isNotNull();
     }
 
     @Test
