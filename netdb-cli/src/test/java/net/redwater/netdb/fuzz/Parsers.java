@@ -66,6 +66,7 @@ final class Parsers {
                     "core.floodfill.ReconcileReply#decode",
                     "core.floodfill.Coverage#decode",
                     "core.floodfill.FetchQuery#decode",
+                    "core.floodfill.CounterQuery#decode",
                     "core.floodfill.BucketDigests#read",
                     "core.floodfill.StampedKey#read",
                     "core.client.VersionMemory$Index#decode",

@@ -47,6 +47,11 @@ final class PendingStores {
                 .anyMatch(StoreOperation::isAwaitingFirstResponse);
     }
 
+    /** Returns whether the store of a later version is in progress. */
+    boolean hasSuccessor(StoreOperation store) {
+        return findSiblings(store).stream().anyMatch(other -> other.getVersion() > store.getVersion());
+    }
+
     /** Passes the stores of lower versions under the routing key of {@code store} to {@code action}, which may remove any. */
     void forEachPredecessor(StoreOperation store, Consumer<StoreOperation> action) {
         findSiblings(store).stream()

@@ -244,7 +244,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
             case CONFIRMED_SAVE -> true;
             case CLOSEST_SAVE -> scheduler.hasSecondTunnelResponded();
             case SAVE -> scheduler.haveAllTunnelsResponded() && !tally.isClosestGroupBusy();
-            case SENIORS_ONLY, NONE -> tally.haveAllRejected(getGroups());
+            // A later call has kept this version from being dated again, so its save ends this store too.
+            case SENIORS_ONLY, NONE ->
+                tally.haveAllRejected(getGroups()) && !(isFutureDated && pendingStores.hasSuccessor(this));
         };
         if (sufficient) {
             finish(createResult());

@@ -138,6 +138,8 @@ final class AntiEntropy {
         /** Whether a retry has been expedited since the latest session began, whose queries may have been lost before. */
         boolean expedited;
 
+        boolean hasFailed;
+
         /** When the next session starts, or {@link Long#MIN_VALUE} during a session. */
         long dueMillis;
 
@@ -182,7 +184,12 @@ final class AntiEntropy {
                         && report.differsOnlyInTime(newReport);
                 reportRevision += isRepetition ? 0 : 1;
                 report = newReport;
+                if (hasFailed) {
+                    // A peer that has just restarted claims no range yet.
+                    backoff.reset();
+                }
             }
+            hasFailed = newReport == null;
             endMillis = getNowMillis();
             retryMillis = endMillis + backoff.generateDelayMillis();
             if (equals(peersByPosition.get(contact.getPosition()))) {

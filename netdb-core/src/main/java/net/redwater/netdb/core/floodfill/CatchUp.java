@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -24,7 +25,7 @@ final class CatchUp {
     private static final int MAX_PUBLISHED_KEY_COUNT = 65_536;
 
     private final Clock clock;
-    private final long initialSuspendedMillis;
+    private final LongSupplier suspendedMillis;
     private final NetworkParameters parameters;
     private final AntiEntropy antiEntropy;
     private final Supplier<GapEvaluator> evaluatorFactory;
@@ -45,11 +46,12 @@ final class CatchUp {
 
     CatchUp(
             Clock clock,
+            LongSupplier suspendedMillis,
             NetworkParameters parameters,
             AntiEntropy antiEntropy,
             Supplier<GapEvaluator> evaluatorFactory) {
         this.clock = clock;
-        initialSuspendedMillis = getSuspendedMillis();
+        this.suspendedMillis = suspendedMillis;
         this.parameters = parameters;
         this.antiEntropy = antiEntropy;
         this.evaluatorFactory = evaluatorFactory;
@@ -157,10 +159,6 @@ final class CatchUp {
 
     /** A shared clock step looks like a suspend, and must not end a gap. So no suspend of this process counts. */
     private long getExpiryMillis(Gap gap, long retentionMillis) {
-        return gap.startMillis() + retentionMillis + getSuspendedMillis() - initialSuspendedMillis;
-    }
-
-    private long getSuspendedMillis() {
-        return clock.getMonotonicMillis() - clock.getRunningMillis();
+        return gap.startMillis() + retentionMillis + suspendedMillis.getAsLong();
     }
 }

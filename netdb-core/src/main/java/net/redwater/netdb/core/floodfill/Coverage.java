@@ -25,24 +25,38 @@ record Coverage(
     /** A restart opens hundreds of gaps, which close together. Peers need to tell apart only the few that stay open. */
     private static final int MAX_RESTART_EXCLUSION_COUNT = 64;
 
+    /** The index of a cause is its code. */
+    private static final List<Gap.Cause> CAUSES =
+            List.of(Gap.Cause.TABLE_CHANGE, Gap.Cause.RESTART, Gap.Cause.NO_RECORDS);
+
     /**
      * What peers need to know of a {@link Gap}.
      *
      * @param awaitedPositions the former replicas that have not been heard, of which a peer with a new disk does not know. A restart awaits none, because their successors do.
      */
-    record Exclusion(
-            KeyRegion region, int groupMask, int maxGroupSize, boolean isRestart, List<Long> awaitedPositions) {
+    record Exclusion(KeyRegion region, int groupMask, int maxGroupSize, Gap.Cause cause, List<Long> awaitedPositions) {
+        boolean isRestart() {
+            return cause == Gap.Cause.RESTART;
+        }
+
         /** Returns one exclusion of all keys in place of {@code exclusions}. */
         private static Exclusion merge(List<Exclusion> exclusions) {
             return new Exclusion(
                     KeyRegion.ALL,
                     ReplicaGroups.ALL_GROUPS,
                     ReplicaGroups.GROUP_SIZE,
-                    exclusions.stream().allMatch(Exclusion::isRestart),
+                    mergeCauses(exclusions),
                     exclusions.stream()
                             .flatMap(exclusion -> exclusion.awaitedPositions.stream())
                             .distinct()
                             .toList());
+        }
+
+        private static Gap.Cause mergeCauses(List<Exclusion> exclusions) {
+            if (exclusions.stream().anyMatch(exclusion -> exclusion.cause == Gap.Cause.NO_RECORDS)) {
+                return Gap.Cause.NO_RECORDS;
+            }
+            return exclusions.stream().allMatch(Exclusion::isRestart) ? Gap.Cause.RESTART : Gap.Cause.TABLE_CHANGE;
         }
 
         private static Exclusion read(ByteReader reader) {
@@ -50,7 +64,7 @@ record Coverage(
                     KeyRegion.read(reader),
                     reader.readU8(),
                     reader.readU8(),
-                    reader.readBoolean(),
+                    CAUSES.get(reader.readBoundedU8("gap cause", CAUSES.size() - 1)),
                     reader.readList(reader::readLong));
         }
 
@@ -58,7 +72,7 @@ record Coverage(
             region.write(writer);
             writer.writeU8(groupMask)
                     .writeU8(maxGroupSize)
-                    .writeBoolean(isRestart)
+                    .writeU8(CAUSES.indexOf(cause))
                     .writeList(awaitedPositions, writer::writeLong);
         }
     }
@@ -107,13 +121,21 @@ record Coverage(
             long position, KeyRegion region, ReplicaGroups groups, boolean areCurrent, boolean trustsKeptDisk) {
         int groupMask = getRangeMask(region, areCurrent, trustsKeptDisk);
         for (Exclusion exclusion : exclusions) {
-            if (!(trustsKeptDisk && exclusion.isRestart)
+            if (!(trustsKeptDisk && exclusion.isRestart())
                     && exclusion.region.intersects(region)
                     && groups.closest().size() <= exclusion.maxGroupSize) {
                 groupMask &= ~exclusion.groupMask;
             }
         }
         return groups.isAnswerCounted(position, groupMask);
+    }
+
+    /** Returns whether the replica has been ready for {@code region} in a group, and knows of no loss of its disk since. */
+    boolean hasKeptRecords(KeyRegion region) {
+        return getRangeMask(region, false, true) != 0
+                && exclusions.stream()
+                        .noneMatch(exclusion ->
+                                exclusion.cause == Gap.Cause.NO_RECORDS && exclusion.region.intersects(region));
     }
 
     List<Long> getAwaitedPositions(KeyRegion region) {

@@ -1,7 +1,9 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import net.redwater.netdb.core.collection.BoundedMap;
@@ -12,13 +14,14 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
- * Proves rollbacks (R7). Peers remember each other's write counters from reconciliation, and one that remembers a later counter
- * than the disk's proves one. Without a proof, a restarted floodfill still catches up, but may count its disk in the end.
+ * Proves rollbacks (R7). Peers remember each other's write counters from announcements and reconciliation, and one that
+ * remembers a later counter than the disk's proves one. Without a proof, a restarted floodfill still catches up, but may count its disk in the end.
  */
 final class DiskVerifier {
     private static final byte[] ROW_KEY = "write tokens".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_TOKEN_COUNT = 512;
     private static final long SAVE_DELAY_MILLIS = 2000;
+    private static final int MAX_SAVE_CALLBACK_COUNT = 1024;
 
     /** Peers that restart no more than this before this floodfill, or after it, have restarted together with it. */
     private static final long JOINT_RESTART_MILLIS = 5000;
@@ -39,6 +42,10 @@ final class DiskVerifier {
     private LongConsumer listener = peerPosition -> {};
     private boolean rolledBack;
     private boolean saveScheduled;
+    private boolean saving;
+
+    /** The callbacks that wait for the next write of the tokens. */
+    private final List<Storage.WriteCallback> saveCallbacks = new ArrayList<>();
 
     DiskVerifier(Environment environment, RouterIdentity identity, ReplicaState state) {
         this.environment = environment;
@@ -88,23 +95,47 @@ final class DiskVerifier {
         return jointRestartsByPosition.getOrDefault(peerPosition, false);
     }
 
-    WriteToken.Exchange createTokens(long peerPosition) {
+    WriteToken createOwnToken() {
         // Until a new counter is durable, the loaded one would overwrite a peer's proof of a rollback.
         long counter = state.getWriteCounter();
         WriteToken own = counter == loadedCounter ? WriteToken.NONE : createToken(counter);
         rememberToken(position, own);
-        return new WriteToken.Exchange(
-                own, tokensByPosition.getOrDefault(peerPosition, WriteToken.NONE), getRestartAgeMillis());
+        return own;
+    }
+
+    WriteToken getToken(long peerPosition) {
+        return tokensByPosition.getOrDefault(peerPosition, WriteToken.NONE);
+    }
+
+    WriteToken.Exchange createTokens(long peerPosition) {
+        return new WriteToken.Exchange(createOwnToken(), getToken(peerPosition), getRestartAgeMillis());
+    }
+
+    /** Remembers {@code token} at once. {@code callback} learns whether it, or a later one, is durable. */
+    void storeToken(long peerPosition, WriteToken token, Storage.WriteCallback callback) {
+        rememberToken(peerPosition, token);
+        if (token.equals(WriteToken.NONE) || saveCallbacks.size() == MAX_SAVE_CALLBACK_COUNT) {
+            callback.handleCompletion(token.equals(WriteToken.NONE));
+        } else {
+            requestSave(callback);
+        }
+    }
+
+    /** Checks the {@code token} that the peer at {@code peerPosition} remembers of this floodfill. */
+    void handleOwnToken(long peerPosition, WriteToken token) {
+        boolean wasRolledBack = rolledBack;
+        checkOwnToken(token);
+        if (rolledBack != wasRolledBack) {
+            listener.accept(peerPosition);
+        }
     }
 
     void handleTokens(long peerPosition, WriteToken.Exchange tokens) {
         rememberToken(peerPosition, tokens.sender());
-        boolean wasRolledBack = rolledBack;
-        checkOwnToken(tokens.receiver());
+        handleOwnToken(peerPosition, tokens.receiver());
         Boolean isJointRestart =
                 !state.isFirstStart() && tokens.restartAgeMillis() <= getRestartAgeMillis() + JOINT_RESTART_MILLIS;
-        if (!isJointRestart.equals(jointRestartsByPosition.put(peerPosition, isJointRestart))
-                || rolledBack != wasRolledBack) {
+        if (!isJointRestart.equals(jointRestartsByPosition.put(peerPosition, isJointRestart))) {
             listener.accept(peerPosition);
         }
     }
@@ -115,7 +146,7 @@ final class DiskVerifier {
 
     private void checkOwnToken(WriteToken token) {
         long counter = token.counter();
-        if (counter > loadedCounter && counter < state.getFirstWriteCounter() && token.equals(createToken(counter))) {
+        if (counter > loadedCounter && !state.mayHaveWritten(counter) && token.equals(createToken(counter))) {
             rolledBack = true;
             state.skipWriteCounter(counter);
         }
@@ -127,7 +158,9 @@ final class DiskVerifier {
     }
 
     private void rememberToken(long tokenPosition, WriteToken token) {
-        if (token.equals(WriteToken.NONE)) {
+        // A delayed or replayed message must not replace a later counter.
+        if (token.equals(WriteToken.NONE)
+                || token.counter() < getToken(tokenPosition).counter()) {
             return;
         }
         // Removal first, so that the floodfills that have been silent for longest are evicted.
@@ -135,16 +168,33 @@ final class DiskVerifier {
         tokensByPosition.put(tokenPosition, token);
         if (!token.equals(previous) && !saveScheduled) {
             saveScheduled = true;
-            environment.scheduler().schedule(SAVE_DELAY_MILLIS, this::saveTokens);
+            environment.scheduler().schedule(SAVE_DELAY_MILLIS, () -> {
+                saveScheduled = false;
+                if (saveCallbacks.isEmpty()) {
+                    requestSave(Storage.WriteCallback.NONE);
+                }
+            });
         }
     }
 
-    private void saveTokens() {
-        saveScheduled = false;
+    private void requestSave(Storage.WriteCallback callback) {
+        saveCallbacks.add(callback);
+        saveTokensIfRequested();
+    }
+
+    private void saveTokensIfRequested() {
+        if (saving || saveCallbacks.isEmpty()) {
+            return;
+        }
+        saving = true;
+        List<Storage.WriteCallback> callbacks = List.copyOf(saveCallbacks);
+        saveCallbacks.clear();
         ByteWriter writer = new ByteWriter();
         tokensByPosition.forEach((tokenPosition, token) -> token.write(writer.writeLong(tokenPosition)));
-        environment
-                .storage()
-                .put(Storage.Table.ROUTER_STATE, ROW_KEY, writer.toByteArray(), Storage.WriteCallback.NONE);
+        environment.storage().put(Storage.Table.ROUTER_STATE, ROW_KEY, writer.toByteArray(), durable -> {
+            saving = false;
+            callbacks.forEach(callback -> callback.handleCompletion(durable));
+            saveTokensIfRequested();
+        });
     }
 }

@@ -32,6 +32,7 @@ public final class FloodfillServer implements RequestHandler {
             RequestType.RETIREMENT,
             RequestType.RECONCILE,
             RequestType.FETCH,
+            RequestType.COUNTER,
             RequestType.MIGRATION,
             RequestType.ATTEST,
             RequestType.PROXY);
@@ -92,6 +93,7 @@ public final class FloodfillServer implements RequestHandler {
             case RETIREMENT -> replica.retirementServer.handleOffer(request);
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
+            case COUNTER -> replica.counterHandler.handleRequest(request);
             case MIGRATION -> replica.migration.handleRequest(request);
             default ->
                 throw new IllegalArgumentException("request type is " + type + ", expected one of " + REQUEST_TYPES);
@@ -166,6 +168,9 @@ public final class FloodfillServer implements RequestHandler {
                 !state.gaps.isEmpty());
         ReadinessTracker readinessTracker = new ReadinessTracker(
                 environment, network.parameters(), membership, placement, state, diskVerifier, reconciler, migration);
+        CounterAnnouncer announcer = new CounterAnnouncer(
+                environment, directChannel, membership, placement, state, diskVerifier, loadControl::getBytesPerSecond);
+        readinessTracker.verifyDisk(announcer);
         Flooder flooder = new Flooder(
                 directChannel,
                 placement,
@@ -196,7 +201,9 @@ public final class FloodfillServer implements RequestHandler {
                         directChannel,
                         capacity,
                         loadControl::getQueueDelayMillis),
-                new StoreHandler(environment, loadControl, admission, placement, store, readinessTracker, flooder),
+                new StoreHandler(
+                        environment, loadControl, admission, placement, store, readinessTracker, flooder, announcer),
+                new CounterHandler(placement, diskVerifier),
                 new ReconciliationHandler(
                         environment, network.parameters(), placement, store, diskVerifier, readinessTracker));
     }
@@ -210,5 +217,6 @@ public final class FloodfillServer implements RequestHandler {
             RetirementServer retirementServer,
             ProxyServer proxyServer,
             StoreHandler storeHandler,
+            CounterHandler counterHandler,
             ReconciliationHandler reconciliationHandler) {}
 }

@@ -19,8 +19,6 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  *
  * @param groupMask the groups in which the replica is not ready
  * @param maxGroupSize the size to which the groups shrank, if that opened the gap. In larger groups the replica is ready.
- * @param isRestart whether only a restart opened the gap, which may have been a rollback. The next start opens such gaps
- *     again, so they are not stored.
  * @param startMillis the monotonic time from which every save counts this replica's own acknowledgment or none. Only sessions
  *     that start later are evidence.
  * @param sources the groups that can be read, the current ones last; empty if the region has too many different groups
@@ -30,7 +28,7 @@ record Gap(
         KeyRegion region,
         int groupMask,
         int maxGroupSize,
-        boolean isRestart,
+        Cause cause,
         long startMillis,
         List<ReplicaGroups> sources,
         Set<Long> awaitedPositions) {
@@ -38,27 +36,53 @@ record Gap(
 
     private static final int MAX_SOURCE_COUNT = 4;
 
-    /** {@code contacts} resolves the indexes of the members. The stored time is the gap's age if that is negative, and else 0. */
+    /** Set in the stored group mask for {@link Cause#NO_RECORDS}. */
+    private static final int NO_RECORDS_FLAG = 0x80;
+
+    enum Cause {
+        /** The replica has had these keys before, in a former range or in another group. */
+        TABLE_CHANGE,
+        /** It may have been a rollback. The next start opens such gaps again, so they are not stored. */
+        RESTART,
+        /** The keys are new to the replica, or its disk was empty, damaged or proven to be old. */
+        NO_RECORDS
+    }
+
+    /** {@code contacts} resolves the indexes of the members. The stored time is the gap's age, so downtime does not count. */
     static Gap read(ByteReader reader, List<Contact> contacts, long nowMillis) {
+        KeyRegion region = KeyRegion.read(reader);
+        int flags = reader.readU8();
         return new Gap(
-                KeyRegion.read(reader),
+                region,
+                flags & ~NO_RECORDS_FLAG,
                 reader.readU8(),
-                reader.readU8(),
-                false,
+                (flags & NO_RECORDS_FLAG) == 0 ? Cause.TABLE_CHANGE : Cause.NO_RECORDS,
                 nowMillis - reader.readLong(),
                 reader.readList(() -> new ReplicaGroups(readGroup(reader, contacts), readGroup(reader, contacts))),
                 new LinkedHashSet<>(reader.readList(reader::readLong)));
     }
 
-    void write(ByteWriter writer, List<Contact> contacts, long nowMillis) {
-        assert !isRestart;
+    /** {@code suspendedMillis} is deducted from the age, because a shared clock step looks like a suspend. */
+    void write(ByteWriter writer, List<Contact> contacts, long nowMillis, long suspendedMillis) {
+        assert !isRestart();
         region.write(writer);
-        writer.writeU8(groupMask).writeU8(maxGroupSize).writeLong(Math.min(0, nowMillis - startMillis));
+        long ageMillis = nowMillis - startMillis;
+        writer.writeU8(groupMask | (cause == Cause.NO_RECORDS ? NO_RECORDS_FLAG : 0))
+                .writeU8(maxGroupSize)
+                .writeLong(ageMillis < 0 ? ageMillis : Math.max(0, ageMillis - suspendedMillis));
         writer.writeList(sources, groups -> {
             writer.writeList(groups.closest(), member -> writer.writeU16(contacts.indexOf(member)));
             writer.writeList(groups.senior(), member -> writer.writeU16(contacts.indexOf(member)));
         });
         writer.writeList(awaitedPositions, writer::writeLong);
+    }
+
+    Gap withCause(Cause newCause) {
+        return new Gap(region, groupMask, maxGroupSize, newCause, startMillis, sources, awaitedPositions);
+    }
+
+    boolean isRestart() {
+        return cause == Cause.RESTART;
     }
 
     /** Returns the part of this gap in {@code subregion}, whose current groups are {@code groups}. */
@@ -70,7 +94,7 @@ record Gap(
         newSources.add(groups);
         List<Long> droppedPositions =
                 newSources.size() > MAX_SOURCE_COUNT ? getPositions(newSources.remove(1)) : List.of();
-        return new Gap(subregion, groupMask, maxGroupSize, isRestart, startMillis, newSources, awaitedPositions)
+        return new Gap(subregion, groupMask, maxGroupSize, cause, startMillis, newSources, awaitedPositions)
                 .withAwaitedPositions(droppedPositions);
     }
 
@@ -80,12 +104,12 @@ record Gap(
                 .limit(MAX_AWAITED_COUNT)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         assert merged.containsAll(awaitedPositions);
-        return new Gap(region, groupMask, maxGroupSize, isRestart, startMillis, sources, merged);
+        return new Gap(region, groupMask, maxGroupSize, cause, startMillis, sources, merged);
     }
 
     /** Returns a gap over {@code subregion} that no read can close, so that it lasts for the retention. */
     Gap withoutSources(KeyRegion subregion) {
-        return new Gap(subregion, groupMask, maxGroupSize, isRestart, startMillis, List.of(), Set.of());
+        return new Gap(subregion, groupMask, maxGroupSize, cause, startMillis, List.of(), Set.of());
     }
 
     Stream<Contact> getMembers() {

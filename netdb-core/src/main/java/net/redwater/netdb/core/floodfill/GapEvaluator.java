@@ -79,11 +79,16 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isCounted(gap, region, groups, member.getPosition(), true);
         }
 
-        /** A current member that does not know its groups yet cannot tell whom it has to wait for. */
+        /**
+         * A current member that does not know its groups yet cannot tell whom it has to wait for. If no floodfill has kept its records,
+         * the copies show nothing about earlier saves. The gaps of those losses stay open then, so a restart's need not.
+         */
         @Override
         public boolean hasCopiedAll() {
             ReplicaGroups groups = gap.getCurrentGroups();
-            return hasCopiedAwaited()
+            List<Coverage> coverages = findRequiredCoverages();
+            return coverages != null
+                    && (gap.isRestart() || coverages.stream().anyMatch(coverage -> coverage.hasKeptRecords(region)))
                     && groups.getMembers().stream().map(Contact::getPosition).allMatch(position -> {
                         Coverage coverage = evaluator.findCoverage(gap, region, position);
                         return coverage != null && coverage.knowsGroups(position, region, groups);
@@ -95,21 +100,23 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isNetworkRestart;
         }
 
-        /** Returns whether the replicas of the gap were copied, and in turn all whom they await. */
-        private boolean hasCopiedAwaited() {
+        /** Returns those of the replicas of the gap, and in turn of all whom they await, or null if one has not been copied. */
+        private @Nullable List<Coverage> findRequiredCoverages() {
+            List<Coverage> coverages = new ArrayList<>();
             List<Long> requiredPositions = new ArrayList<>(gap.getAllPositions());
             for (int index = 0; index < requiredPositions.size(); index++) {
                 Coverage coverage = evaluator.findCoverage(gap, region, requiredPositions.get(index));
                 if (coverage == null) {
-                    return false;
+                    return null;
                 }
+                coverages.add(coverage);
                 for (long position : coverage.getAwaitedPositions(region)) {
                     if (!requiredPositions.contains(position)) {
                         requiredPositions.add(position);
                     }
                 }
             }
-            return true;
+            return coverages;
         }
     }
 }

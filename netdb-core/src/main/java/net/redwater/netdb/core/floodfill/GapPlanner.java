@@ -28,7 +28,7 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
     /** Returns gaps over the ranges in all of {@code tables}, for a restart or else for a lost disk. */
     List<Gap> createDiskGaps(List<FloodfillTable> tables, boolean isRestart) {
         List<ReplicaRange> ranges = tables.stream().map(placement::getRange).toList();
-        Gap gap = createUnboundedGap(isRestart, minStartMillis);
+        Gap gap = createUnboundedGap(isRestart ? Gap.Cause.RESTART : Gap.Cause.NO_RECORDS, minStartMillis);
         // No session copies a region that is only partly in a range, so the scheduled tables split the regions too.
         return splitRegion(
                         KeyRegion.ALL,
@@ -75,7 +75,7 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
                     region,
                     groupMask,
                     groupsShrank ? next.closest().size() : ReplicaGroups.GROUP_SIZE,
-                    false,
+                    Gap.Cause.TABLE_CHANGE,
                     minStartMillis + (mustWait ? SlotSchedule.MAX_WRITE_LAG_MILLIS + StoreQuery.ATTEMPT_MILLIS : 0),
                     isPreviousReadable ? List.of(previous) : List.of(),
                     isPreviousReadable ? Set.of() : new LinkedHashSet<>(Gap.getPositions(previous)));
@@ -97,18 +97,18 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
             if (updatedGaps.size() > 2 * MAX_REGION_COUNT) {
                 long startMillis =
                         gaps.stream().mapToLong(Gap::startMillis).max().orElseThrow();
-                return List.of(createUnboundedGap(false, startMillis));
+                return List.of(createUnboundedGap(Gap.Cause.NO_RECORDS, startMillis));
             }
         }
         return updatedGaps;
     }
 
-    private static Gap createUnboundedGap(boolean isRestart, long startMillis) {
+    private static Gap createUnboundedGap(Gap.Cause cause, long startMillis) {
         return new Gap(
                 KeyRegion.ALL,
                 ReplicaGroups.ALL_GROUPS,
                 ReplicaGroups.GROUP_SIZE,
-                isRestart,
+                cause,
                 startMillis,
                 List.of(),
                 Set.of());

@@ -74,6 +74,9 @@ final class ReadinessTracker {
     /** A founder's first disk needs no catch-up, but its marker may have been restored with an image of the machine. */
     private boolean firstStartUnverified;
 
+    /** Until the observers have been asked for a proof of a rollback, this floodfill tells no peer that its disk was kept. */
+    private boolean awaitingObservers;
+
     private boolean lossHandled;
     private int handledRestoreCount;
 
@@ -103,7 +106,8 @@ final class ReadinessTracker {
         this.state = state;
         this.diskVerifier = diskVerifier;
         antiEntropy = new AntiEntropy(environment, reconciler, () -> !state.gaps.isEmpty(), this::handleProgress);
-        catchUp = new CatchUp(environment.clock(), parameters, antiEntropy, this::createEvaluator);
+        catchUp = new CatchUp(
+                environment.clock(), state::getSuspendedMillis, parameters, antiEntropy, this::createEvaluator);
         catchUpCounter = environment
                 .metrics()
                 .getCounter(
@@ -118,6 +122,21 @@ final class ReadinessTracker {
             catchUp.invalidateEvaluation();
             scheduleEvaluation(0);
         });
+    }
+
+    /** Asks the observers of {@code announcer} about a disk that seems to be kept. */
+    void verifyDisk(CounterAnnouncer announcer) {
+        if (!state.isFirstStart() && !diskVerifier.isRolledBack()) {
+            awaitingObservers = true;
+            environment
+                    .scheduler()
+                    .schedule(
+                            0,
+                            () -> announcer.queryObservers(() -> {
+                                awaitingObservers = false;
+                                handleMembershipChange();
+                            }));
+        }
     }
 
     /** Returns how an answer for {@code routingKey} with {@code record} counts. */
@@ -208,7 +227,7 @@ final class ReadinessTracker {
         List<FloodfillTable> tables = membership.getWriteTables().stream()
                 .dropWhile(writeTable -> !writeTable.equals(membership.getTable()))
                 .toList();
-        if (membership.isReadable() && !tables.equals(plannedTables)) {
+        if (membership.isReadable() && !awaitingObservers && !tables.equals(plannedTables)) {
             boolean isStart = plannedTables.isEmpty();
             // A disk without a state gets its scheduled ranges by handovers, which need no further gaps.
             List<FloodfillTable> diskTables = state.ranges.isEmpty() ? tables.subList(0, 1) : tables;
@@ -260,6 +279,10 @@ final class ReadinessTracker {
             acquiredRanges.add(ranges.get(index - 1));
             newGaps.addAll(planner.createHandoverGaps(table, tables.get(index), acquiredRanges, false, true));
         }
+        List<ReplicaRange> earlierRanges = Stream.concat(previousRanges.stream(), state.formerRanges.stream())
+                .toList();
+        newGaps.replaceAll(gap ->
+                Coverage.getGroupMask(earlierRanges, gap.region()) == 0 ? gap.withCause(Gap.Cause.NO_RECORDS) : gap);
         state.gaps = planner.updateSources(state.gaps);
         retireRange(previousRanges.get(0), ranges.get(0), isPreviousRecent);
         state.ranges = ranges;
@@ -350,6 +373,7 @@ final class ReadinessTracker {
             }
         }
         catchUp.requestSessions();
+        state.updateGapAges();
         if (firstStartUnverified || !state.gaps.isEmpty() || !retiredRanges.isEmpty()) {
             scheduleEvaluation(Math.min(EVALUATION_INTERVAL_MILLIS, catchUp.getEvaluationDelayMillis()));
         }
@@ -398,7 +422,7 @@ final class ReadinessTracker {
                                 gap.region(),
                                 gap.groupMask(),
                                 gap.maxGroupSize(),
-                                gap.isRestart(),
+                                gap.cause(),
                                 evaluator.findUnheardPositions(gap, gap.region()).stream()
                                         .filter(position -> !gap.isRestart() && !gap.isCurrentMember(position))
                                         .toList()))

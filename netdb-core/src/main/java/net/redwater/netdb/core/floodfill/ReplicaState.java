@@ -9,6 +9,7 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a floodfill stores beside its records, in one row: its write counter, the ranges that it has acquired, and the gaps in
@@ -20,8 +21,11 @@ final class ReplicaState {
     /** A row that does not parse. */
     private static final byte[] DAMAGED_ROW = {};
 
-    /** Bounds the extra fsyncs, and is also the longest time for which the write counter lags behind the records. */
+    /** Bounds the extra fsyncs, and is also the longest time for which the write counter lags behind a record that is not acknowledged. */
     private static final long MIN_WRITE_INTERVAL_MILLIS = 500;
+
+    /** The most running time that a restart adds to the retention for which a gap lasts. */
+    private static final long GAP_AGE_WRITE_INTERVAL_MILLIS = 30_000;
 
     /** The range in the current table, then those in the scheduled tables. Empty until the first table is known. */
     List<ReplicaRange> ranges = List.of();
@@ -36,16 +40,28 @@ final class ReplicaState {
 
     private final Environment environment;
     private final boolean firstStart;
+    private final long initialSuspendedMillis;
     private long writeCounter;
+
+    /** The counter of the latest write, which may not have ended. */
+    private long latestCounter;
+
+    private long latestWriteMillis;
     private long minWriteCounter;
     private long firstWriteCounter = Long.MAX_VALUE;
     private boolean damaged;
+    private long changeCount;
     private boolean changed;
     private boolean writing;
     private boolean writeBlocked = true;
 
+    /** The callbacks that wait for the latest write, or null if that has ended. */
+    private @Nullable List<Runnable> flushCallbacks;
+
     ReplicaState(Environment environment, RecordStore store, boolean isFoundersFirstStart) {
         this.environment = environment;
+        initialSuspendedMillis =
+                environment.clock().getMonotonicMillis() - environment.clock().getRunningMillis();
         List<byte[]> rows = new ArrayList<>();
         environment.storage().load(Storage.Table.REPLICA_STATE, (key, value) -> rows.add(value));
         damaged = store.hasDamagedRows()
@@ -82,14 +98,21 @@ final class ReplicaState {
         return firstStart;
     }
 
+    /** Returns for how long this process has been suspended, or has seemed to be. No gap ages in that time. */
+    long getSuspendedMillis() {
+        return environment.clock().getMonotonicMillis()
+                - environment.clock().getRunningMillis()
+                - initialSuspendedMillis;
+    }
+
     /** Returns the durable counter, which grows after every write. It is 0 on an empty disk and on one of release 0.1.0. */
     long getWriteCounter() {
         return writeCounter;
     }
 
-    /** Returns the first counter that this process has written. Any other counter above the loaded one is of a lost disk. */
-    long getFirstWriteCounter() {
-        return firstWriteCounter;
+    /** Returns whether this process may have written {@code counter}. Any other counter above the loaded one is of a lost disk. */
+    boolean mayHaveWritten(long counter) {
+        return firstWriteCounter <= counter && counter <= latestCounter;
     }
 
     /** Makes the next counter exceed {@code lostCounter}. */
@@ -106,31 +129,78 @@ final class ReplicaState {
         }
     }
 
+    boolean isWriting() {
+        return writing;
+    }
+
+    /** Returns a number that grows with each durable record, and with each change of this state. */
+    long getChangeCount() {
+        return changeCount;
+    }
+
     void recordChange() {
+        changeCount++;
         changed = true;
-        if (writeBlocked) {
-            return;
+        writeRowIfDue();
+    }
+
+    /** Writes the row again if the stored ages of its gaps are outdated. */
+    void updateGapAges() {
+        if (environment.clock().getMonotonicMillis() - latestWriteMillis >= GAP_AGE_WRITE_INTERVAL_MILLIS
+                && !gaps.stream().allMatch(Gap::isRestart)) {
+            changed = true;
+            writeRowIfDue();
         }
+    }
+
+    /** Runs {@code callback} when a write of a counter that was raised after all changes so far has ended, or has failed. */
+    void flushCounter(Runnable callback) {
+        assert writing;
+        if (changed) {
+            writeRow(new ArrayList<>(List.of(callback)));
+        } else if (flushCallbacks != null) {
+            flushCallbacks.add(callback);
+        } else {
+            callback.run();
+        }
+    }
+
+    private void writeRowIfDue() {
+        if (changed && !writeBlocked) {
+            writeBlocked = true;
+            writeRow(new ArrayList<>(List.of(() -> environment.scheduler().schedule(MIN_WRITE_INTERVAL_MILLIS, () -> {
+                writeBlocked = false;
+                writeRowIfDue();
+            }))));
+        }
+    }
+
+    private void writeRow(List<Runnable> callbacks) {
         changed = false;
-        writeBlocked = true;
+        flushCallbacks = callbacks;
         // With the wall time, the counters after a loss exceed the lost ones also if no peer has reported those.
         long counter = Math.max(
-                Math.max(writeCounter + 1, minWriteCounter), environment.clock().getWallTimeMillis());
+                Math.max(Math.max(writeCounter, latestCounter) + 1, minWriteCounter),
+                environment.clock().getWallTimeMillis());
         firstWriteCounter = Math.min(firstWriteCounter, counter);
+        latestCounter = counter;
+        latestWriteMillis = environment.clock().getMonotonicMillis();
         environment.storage().put(Storage.Table.REPLICA_STATE, ROW_KEY, encodeRow(counter), durable -> {
-            writeCounter = durable ? counter : writeCounter;
-            changed |= !durable;
-            environment.scheduler().schedule(MIN_WRITE_INTERVAL_MILLIS, () -> {
-                writeBlocked = false;
-                if (changed) {
-                    recordChange();
-                }
-            });
+            writeCounter = durable ? Math.max(writeCounter, counter) : writeCounter;
+            if (counter == latestCounter) {
+                flushCallbacks = null;
+            }
+            callbacks.forEach(Runnable::run);
+            if (!durable) {
+                changed = true;
+                writeRowIfDue();
+            }
         });
     }
 
     private byte[] encodeRow(long counter) {
         long nowMillis = environment.clock().getMonotonicMillis();
+        long suspendedMillis = getSuspendedMillis();
         List<Gap> storedGaps = gaps.stream().filter(gap -> !gap.isRestart()).toList();
         List<Contact> contacts =
                 storedGaps.stream().flatMap(Gap::getMembers).distinct().toList();
@@ -138,7 +208,7 @@ final class ReplicaState {
         return writer.writeList(ranges, range -> range.write(writer))
                 .writeList(formerRanges, range -> range.write(writer))
                 .writeList(contacts, contact -> contact.write(writer))
-                .writeList(storedGaps, gap -> gap.write(writer, contacts, nowMillis))
+                .writeList(storedGaps, gap -> gap.write(writer, contacts, nowMillis, suspendedMillis))
                 .toByteArray();
     }
 

@@ -19,6 +19,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves stores from publishers and floods from other replicas. A query waits until its version is durable, whether the
@@ -46,6 +47,7 @@ final class StoreHandler implements RequestHandler {
     private final RecordStore store;
     private final ReadinessTracker readinessTracker;
     private final Flooder flooder;
+    private final CounterAnnouncer announcer;
     private final StoreWaiters waiters;
     private final StorePricing pricing;
     private final Counter busyCounter;
@@ -59,7 +61,8 @@ final class StoreHandler implements RequestHandler {
             Placement placement,
             RecordStore store,
             ReadinessTracker readinessTracker,
-            Flooder flooder) {
+            Flooder flooder,
+            CounterAnnouncer announcer) {
         this.environment = environment;
         this.loadControl = loadControl;
         this.admission = admission;
@@ -67,6 +70,7 @@ final class StoreHandler implements RequestHandler {
         this.store = store;
         this.readinessTracker = readinessTracker;
         this.flooder = flooder;
+        this.announcer = announcer;
         waiters = new StoreWaiters(environment.scheduler());
         pricing = new StorePricing(environment.clock(), store);
         Metrics metrics = environment.metrics();
@@ -227,29 +231,38 @@ final class StoreHandler implements RequestHandler {
         if (record == null || query.stamp().isNewerThan(record.getStamp())) {
             return false;
         }
-        SignedRecord conflictingRecord = record;
+        SignedRecord conflictingRecord;
         if (record.getStamp().equals(query.stamp())) {
             // Any two saves share a replica, so confirming one record per version lets only one be saved (R1).
             conflictingRecord = waiter.fromPublisher
                     ? store.findTiedRecord(query.routingKey(), query.stamp().version())
                     : null;
+        } else {
+            conflictingRecord = record;
         }
         // A publisher also counts a later version of its own key as a save of the earlier one.
         Delegation delegation = record.getHeader().delegation();
         boolean isAcknowledgment = conflictingRecord == null
                 || (record.getHeader().type() == RecordType.SERVICE
                         && (delegation == null || query.stamp().version() >= delegation.getMinVersion()));
-        if (waiter.fromPublisher
-                && isAcknowledgment
-                && !readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
+        Runnable reply = () -> sendReply(waiter, conflictingRecord);
+        if (!waiter.fromPublisher || !isAcknowledgment) {
+            reply.run();
+        } else if (readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
+            announcer.runAfterAnnouncement(query.routingKey(), reply);
+        } else {
             waiter.request.refuse(new DirectoryReply.NotReady().encode());
-        } else if (conflictingRecord == null) {
+        }
+        return true;
+    }
+
+    private void sendReply(Waiter waiter, @Nullable SignedRecord conflictingRecord) {
+        if (conflictingRecord == null) {
             waiter.request.reply(new DirectoryReply.Stored(readinessTracker.mayHaveServedCatchUp()).encode(), null);
         } else {
             waiter.request.reply(
                     new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflictingRecord.getBytes());
         }
-        return true;
     }
 
     private void answerWaiters(RoutingKey routingKey) {

@@ -5,6 +5,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 
 /** A floodfill's write counter with its own MAC, so that no peer can claim to remember a counter that it never had. */
 record WriteToken(long counter, long mac) {
+    static final int BYTES = 2 * Long.BYTES;
     static final WriteToken NONE = new WriteToken(0, 0);
 
     static WriteToken read(ByteReader reader) {

@@ -13,7 +13,7 @@ public enum TrafficClass {
     CONTROL(0.03, 400),
     /** A longer queue would make origins hedge, which multiplies the load of other relays and of floodfills. */
     RELAY(0.03, 200),
-    /** Replies to floods, and reconciliation. */
+    /** Replies to floods and to write counters, and reconciliation. */
     REPLICATION(0.10, 300),
     /** Tables and relay samples. */
     DOWNLOAD(0.04, 200),
@@ -41,7 +41,7 @@ public enum TrafficClass {
             case STORE -> STORE;
             case ATTEST -> ATTESTATION;
             case PROXY -> PROXY;
-            case FLOOD, RETIREMENT, RECONCILE, FETCH, MIGRATION -> REPLICATION;
+            case FLOOD, RETIREMENT, RECONCILE, FETCH, COUNTER, MIGRATION -> REPLICATION;
             default -> hasAttachment ? DOWNLOAD : CONTROL;
         };
     }

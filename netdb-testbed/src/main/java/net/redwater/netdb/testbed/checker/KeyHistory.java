@@ -213,7 +213,11 @@ final class KeyHistory {
     private ReplicaSet getReplicaSet(long epoch) {
         return replicasByEpoch.computeIfAbsent(epoch, unused -> {
             long position = keySpace.getPosition(key, epoch);
-            return new ReplicaSet(floodfills.findNeighborhood(position), seniors.findNeighborhood(position));
+            long retentionMillis = key.kind() == KeyId.Kind.ROUTER
+                    ? clocks.maxRetentionMillis()
+                    : clocks.serviceLifetimeMillis() + 2 * clocks.maxErrorMillis();
+            return new ReplicaSet(
+                    floodfills.findNeighborhood(position), seniors.findNeighborhood(position), retentionMillis * 1000);
         });
     }
 

@@ -4,8 +4,12 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The two groups that hold one routing key. */
-record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
+/**
+ * The two groups that hold one routing key.
+ *
+ * @param retentionMicros how long replicas keep a record of the key's type
+ */
+record ReplicaSet(Neighborhood closest, Neighborhood seniors, long retentionMicros) {
     /** Replicas that can all reach each other have this long to catch up, after the 5 s that follow a fault. */
     private static final long CATCH_UP_MICROS = 5_000_000;
 
@@ -113,9 +117,20 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors) {
                         fault.fromMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS + CATCH_UP_MICROS))
                 .toList());
         return faultyPeriods.stream()
+                // No copy can end the catch-up then (R7).
+                .map(period -> isEveryDiskLost(period, timeMicros)
+                        ? new Period(period.fromMicros(), Math.min(period.untilMicros(), timeMicros) + retentionMicros)
+                        : period)
                 .filter(period -> period.contains(timeMicros))
                 .mapToLong(period -> period.fromMicros() - 1)
                 .findFirst()
                 .orElse(timeMicros);
+    }
+
+    /** Returns whether all replicas of the start of {@code period} lose their disks in it, up to {@code timeMicros}. */
+    private boolean isEveryDiskLost(Period period, long timeMicros) {
+        return holdsInBothGroups(group -> group.getClosest(period.fromMicros()).stream()
+                .allMatch(
+                        replica -> replica.losesDisk(period.fromMicros(), Math.min(period.untilMicros(), timeMicros))));
     }
 }

@@ -108,6 +108,15 @@ class AvailabilityCheckerTest {
         assertThat(run.countFindings(FindingKind.PROMISE_1)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, 100, 0", "7, 100, 1", "8, 802, 1"})
+    void lossOfEveryDiskExcusesFailuresForOneRetention(int lostSeniorCount, int second, int violationCount) {
+        run.addFault(DISK_LOSS, 10, 11, IntStream.range(0, 16 + lostSeniorCount).toArray());
+        run.addLookup(KeyId.ofMissing(0), second, second + 1, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
     @Test
     void excusesTwoLostDisksAndTwoFaultsOnlyIfTheFaultsBeganWithinTheRecovery() {
         run.addFault(DISK_LOSS, 10, 11, 0, 1);

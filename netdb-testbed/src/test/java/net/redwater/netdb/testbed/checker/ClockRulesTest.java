@@ -180,7 +180,9 @@ class ClockRulesTest {
         run.addFault(WRONG_CLOCK, 0, 15, SyntheticRun.READER);
         run.addSave(5, true);
         run.addLookup(withheldSecond, UNAVAILABLE);
-        run.addFault(DISK_LOSS, 20, 21, IntStream.range(0, 8).toArray());
+        // In two steps, because the loss of all disks at once excuses every failure.
+        run.addFault(DISK_LOSS, 20, 21, IntStream.range(0, 4).toArray());
+        run.addFault(DISK_LOSS, 35, 36, IntStream.range(4, 8).toArray());
         run.addLookup(50, UNAVAILABLE);
         run.addLookup(60, new OperationResult.Busy(100));
 

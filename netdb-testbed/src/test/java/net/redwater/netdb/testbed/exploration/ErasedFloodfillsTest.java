@@ -10,7 +10,7 @@ import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recovery of a network in which most floodfills have lost their disks together. */
 class ErasedFloodfillsTest {
@@ -31,9 +31,8 @@ class ErasedFloodfillsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, SAVED", "4, UNAVAILABLE"})
-    void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(
-            int floodfillCount, OperationResult.Status expectedStatus) {
+    @ValueSource(ints = {3, 4})
+    void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(int floodfillCount) {
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .floodfillCount(floodfillCount)
                 .relayCount(24)
@@ -50,11 +49,10 @@ class ErasedFloodfillsTest {
                 11_000);
         network.advanceTime(15_000);
 
-        // A fourth floodfill may hold a higher version, so the others then store the record without acknowledging it
-        // (R7).
+        // A higher version may have been saved, so they store the record without acknowledging it (R7).
         ServiceIdentity service = network.createService();
         assertThat(network.getRouter(0).publish(service, network.createRecord()).getStatus())
-                .isEqualTo(expectedStatus);
+                .isEqualTo(OperationResult.Status.UNAVAILABLE);
         assertThat(network.getRouters().subList(0, 3))
                 .allSatisfy(floodfill -> assertThat(
                                 floodfill.getNode().getStoredRecords().values())

@@ -191,7 +191,7 @@ class StoreOverloadTest {
     }
 
     @Test
-    void storeCostsLessThanOneAndAHalfRecordsPerReplica() {
+    void storeCostsLessThanTwoRecordsPerReplica() {
         LimitedNetwork fixture =
                 new LimitedNetwork(48, NodeOptions.UNLIMITED_BANDWIDTH, NodeOptions.DEFAULT_MAX_RECORD_COUNT);
         fixture.network.advanceTime(40_000);
@@ -205,7 +205,8 @@ class StoreOverloadTest {
                 "%d stores, %d copies, %d bytes: %.3f x replicas x size%n",
                 stores.confirmations.size(), copyCount, storeBytes, ratio);
 
-        assertThat(ratio).isBetween(0.9, 1.5);
+        // Up to 1.5 for the store and its flood, and 0.5 for the two queries that announce the write counter.
+        assertThat(ratio).isBetween(0.9, 2.0);
     }
 
     /** Measures one period of reconciliation, on floodfills and on the stores' senders. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
@@ -21,6 +22,7 @@ import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedNetworkBuilder;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -153,6 +155,21 @@ class CatchUpTest {
 
         assertThat(lost.getMetrics().getCounter("floodfill_catch_ups", "").getValue())
                 .isOne();
+    }
+
+    @Test
+    void successorsDenyNoRecordWhenAllFormerReplicasReturnWithErasedDisks() {
+        startNetwork(40);
+        assertSaved(publisher, service, network.createRecord());
+        List<SimulatedRouter> replicas = getReplicas();
+        replicas.forEach(SimulatedRouter::eraseDisk);
+        network.advanceTime(110_000);
+        assertThat(getReplicas()).doesNotContainAnyElementsOf(replicas);
+
+        replicas.forEach(SimulatedRouter::start);
+
+        assertUnavailableFor(150_000);
+        assertThat(getReplicas()).isEqualTo(replicas);
     }
 
     @Test
@@ -329,11 +346,14 @@ class CatchUpTest {
     }
 
     @Test
-    void networkWhoseDisksAreAllErasedStartsOnceAllHaveRun() {
-        startNetwork(8);
+    void networkWhoseDisksAreAllErasedStartsAfterTheLongestRetention() {
+        NetworkParameters parameters = new NetworkParameters(1, 1000, 40_000, 200_000, 5000, false);
+        startNetwork(SimulatedNetwork.builder().parameters(parameters), 8);
 
         floodfills.forEach(SimulatedRouter::eraseDisk);
         floodfills.forEach(SimulatedRouter::start);
+        network.advanceTime(parameters.getMaxRetentionMillis());
+        assertThat(floodfills).noneMatch(router -> router.getNode().getStatus().isHealthy());
         network.runUntilHealthy();
 
         assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.NotFound.class);
@@ -366,7 +386,11 @@ class CatchUpTest {
     }
 
     private void startNetwork(int floodfillCount) {
-        network = SimulatedNetwork.builder().floodfillCount(floodfillCount).start();
+        startNetwork(SimulatedNetwork.builder(), floodfillCount);
+    }
+
+    private void startNetwork(SimulatedNetworkBuilder builder, int floodfillCount) {
+        network = builder.floodfillCount(floodfillCount).start();
         floodfills = network.getRouters().subList(0, floodfillCount);
         publisher = network.getRouter(floodfillCount);
         reader = network.getRouter(floodfillCount + 1);

@@ -5,73 +5,224 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSa
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lookup after restores and lost disks gives the saved version or UNAVAILABLE. */
 class LostCopiesTest {
     private static final int FLOODFILL_COUNT = 13;
 
+    /** Pairs of sender index and destination, between which every datagram is lost. */
+    private final Set<Map.Entry<Integer, Endpoint>> failedLinks = new HashSet<>();
+
     private final SimulatedNetwork network = SimulatedNetwork.builder()
             .floodfillCount(FLOODFILL_COUNT)
             .linkRttMillis(2, 4)
+            .customizer(new NodeCustomizer() {
+                @Override
+                public Environment customizeEnvironment(int routerIndex, Environment environment) {
+                    return environment.withTransport((destination, datagram) -> {
+                        if (!failedLinks.contains(Map.entry(routerIndex, destination))) {
+                            environment.transport().send(destination, datagram);
+                        }
+                    });
+                }
+            })
             .start();
     private final List<SimulatedRouter> floodfills = network.getRouters().subList(0, FLOODFILL_COUNT);
-    private final ServiceIdentity service = network.createService();
+    private final ServiceIdentity service = Stream.generate(network::createService)
+            .limit(50)
+            .min(Comparator.comparingInt(candidate -> getReplicas(candidate).size()))
+            .orElseThrow();
+    private final List<SimulatedRouter> replicas = getReplicas(service);
+    private final List<SimulatedRouter> outsiders =
+            floodfills.stream().filter(router -> !replicas.contains(router)).toList();
     private final ServiceRecord firstBody = network.createRecord();
     private final ServiceRecord secondBody = network.createRecord();
     private final SimulatedRouter host = network.getRouter(20);
     private final SimulatedRouter reader = network.getRouter(21);
+    private final long retentionMillis = network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE);
 
-    @Test
-    @KnownIssue(bug = "22", failure = "lookup after the restore")
-    void youngBackupsGiveNoStaleAnswer() {
-        List<SimulatedRouter> replicas = network.resolveContacts(
-                reader.getNode().getReplicas(service.address().getKey()).getMembers());
-        List<SimulatedRouter> restored = replicas.subList(3, replicas.size());
-        List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
-        network.partitionRouters(replicas.subList(2, 3));
-        assertSaved(host, service, secondBody);
-        restored.forEach(SimulatedRouter::crash);
-        host.crash();
-        network.partitionRouters(replicas.subList(0, 2));
-        network.advanceTime(12_000);
-        network.removePartitions();
-        network.partitionRouters(replicas.subList(0, 2));
-        restoreBackups(restored, backupIds);
+    @ParameterizedTest(name = "{0} other floodfills crash just before the save")
+    @ValueSource(ints = {0, 2})
+    void youngBackupsGiveNoStaleAnswer(int crashedCount) {
+        rollBackSecondVersion(() -> outsiders.subList(0, crashedCount).forEach(SimulatedRouter::crash));
 
         assertSecondVersionOrUnavailable("lookup after the restore");
+        network.removePartitions();
+        network.advanceTime(10_000);
+        assertFound(reader, service, secondBody);
     }
 
     @Test
-    @KnownIssue(bug = "22", failure = "lookup after the loss")
+    @KnownIssue(bug = "22", failure = "lookup after the unobserved save")
+    void youngBackupsGiveNoStaleAnswerIfTheReplicasReachedNoOtherFloodfill() {
+        rollBackSecondVersion(() -> failLinks(replicas, outsiders));
+
+        assertSecondVersionOrUnavailable("lookup after the unobserved save");
+    }
+
+    @Test
+    void saveNeedsNoFloodfillButItsReplicas() {
+        assertSaved(host, service, firstBody);
+        outsiders.forEach(SimulatedRouter::crash);
+
+        assertSaved(host, service, secondBody);
+    }
+
+    @Test
+    void youngBackupsGiveNoStaleAnswerAfterAPowerLossOfAllFloodfills() {
+        List<SimulatedRouter> restored = replicas.subList(2, replicas.size());
+        List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
+        assertSaved(host, service, secondBody);
+        floodfills.forEach(SimulatedRouter::crash);
+        host.crash();
+        outsiders.forEach(SimulatedRouter::start);
+        restoreBackups(restored, backupIds);
+
+        assertSecondVersionOrUnavailable("lookup after the power loss");
+        replicas.subList(0, 2).forEach(SimulatedRouter::start);
+        network.advanceTime(10_000);
+        assertFound(reader, service, secondBody);
+    }
+
+    @Test
+    @KnownIssue(bug = "22", failure = "lookup that could reach the holders")
+    void restoredNetworkGivesNoStaleAnswerWhileOnlyReadersReachTheLastHolders() {
+        List<SimulatedRouter> holders = replicas.subList(6, 8);
+        List<SimulatedRouter> restored =
+                floodfills.stream().filter(router -> !holders.contains(router)).toList();
+        List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
+        assertSaved(host, service, secondBody);
+        host.crash();
+        failLinks(holders, restored);
+        restoreBackups(restored, backupIds);
+
+        for (SimulatedRouter relay : network.getRouters().subList(FLOODFILL_COUNT, host.getIndex())) {
+            assertSecondVersionOrUnavailable(relay, "lookup that could reach the holders");
+        }
+    }
+
+    @Test
     void replicasThatAllLostTheirDisksDenyNoRecord() {
         assertSaved(host, service, secondBody);
-        floodfills.forEach(SimulatedRouter::eraseDisk);
-        floodfills.forEach(SimulatedRouter::start);
+        restartWithErasedDisks(floodfills);
         network.advanceTime(240_000);
 
         assertSecondVersionOrUnavailable("lookup after the loss");
     }
 
     @Test
+    void newServiceWaitsForOneRetentionAfterTheLossWhichARestartDoesNotExtend() {
+        restartWithErasedDisks(floodfills);
+        long lossMillis = network.getTimeMillis();
+        network.advanceTime(retentionMillis / 2);
+        floodfills.forEach(SimulatedRouter::start);
+        network.advanceTime(retentionMillis / 2 - 20_000);
+
+        OperationResult result;
+        do {
+            result = network.awaitResult(callback ->
+                    host.getPublisher(service).publishService(firstBody, ReaderPolicy.KEEP_RESTRICTION, callback));
+        } while (result instanceof OperationResult.Unavailable
+                && network.getTimeMillis() < lossMillis + 2 * retentionMillis);
+
+        assertThat(result).isInstanceOf(OperationResult.Saved.class);
+        assertThat(network.getTimeMillis() - lossMillis).isBetween(retentionMillis, retentionMillis + 60_000);
+        assertFound(reader, service, firstBody);
+    }
+
+    @Test
+    @KnownIssue(bug = "22", failure = "lookup beside the only kept disk")
+    void replicaThatMissedTheSaveAndKeptTheOnlyDiskDeniesNoRecord() {
+        replicas.get(0).crash();
+        assertSaved(host, service, secondBody);
+        restartWithErasedDisks(replicas.subList(1, replicas.size()));
+        replicas.get(0).start();
+        network.advanceTime(40_000);
+
+        assertSecondVersionOrUnavailable("lookup beside the only kept disk");
+    }
+
+    @Test
+    void restoredReaderGetsNoOlderVersionFromRestoredReplicas() {
+        restoreTogetherWithReader(replicas);
+
+        assertSecondVersionOrUnavailable("lookup by the restored reader");
+    }
+
+    @Test
     @KnownIssue(bug = "22", failure = "lookup by the restored reader")
     void restoredReaderAcceptsNoOlderVersion() {
-        List<SimulatedRouter> restored = new ArrayList<>(floodfills);
+        restoreTogetherWithReader(floodfills);
+
+        assertSecondVersionOrUnavailable("lookup by the restored reader");
+    }
+
+    /** One replica misses the save, two holders stay cut off, and the rest are restored. */
+    private void rollBackSecondVersion(Runnable faultBeforeSave) {
+        List<SimulatedRouter> restored = replicas.subList(3, replicas.size());
+        List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
+        network.partitionRouters(replicas.subList(2, 3));
+        faultBeforeSave.run();
+        assertSaved(host, service, secondBody);
+        restored.forEach(SimulatedRouter::crash);
+        host.crash();
+        network.partitionRouters(replicas.subList(0, 2));
+        network.advanceTime(12_000);
+        failedLinks.clear();
+        network.removePartitions();
+        network.partitionRouters(replicas.subList(0, 2));
+        restoreBackups(restored, backupIds);
+    }
+
+    private void restoreTogetherWithReader(List<SimulatedRouter> routers) {
+        List<SimulatedRouter> restored = new ArrayList<>(routers);
         restored.add(reader);
         List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
         assertSaved(host, service, secondBody);
         assertFound(reader, service, secondBody);
         network.advanceTime(10_000);
         restoreBackups(restored, backupIds);
+    }
 
-        assertSecondVersionOrUnavailable("lookup by the restored reader");
+    private List<SimulatedRouter> getReplicas(ServiceIdentity identity) {
+        return network.resolveContacts(network.getRouter(0)
+                .getNode()
+                .getReplicas(identity.address().getKey())
+                .getMembers());
+    }
+
+    private void failLinks(List<SimulatedRouter> firstSide, List<SimulatedRouter> secondSide) {
+        for (SimulatedRouter first : firstSide) {
+            for (SimulatedRouter second : secondSide) {
+                failedLinks.add(Map.entry(first.getIndex(), second.getContact().endpoint()));
+                failedLinks.add(Map.entry(second.getIndex(), first.getContact().endpoint()));
+            }
+        }
+    }
+
+    private static void restartWithErasedDisks(List<SimulatedRouter> routers) {
+        routers.forEach(SimulatedRouter::eraseDisk);
+        routers.forEach(SimulatedRouter::start);
     }
 
     private List<Integer> saveFirstVersionAndBackUp(List<SimulatedRouter> routers) {
@@ -89,7 +240,11 @@ class LostCopiesTest {
     }
 
     private void assertSecondVersionOrUnavailable(String description) {
-        assertThat(reader.lookup(service.address()))
+        assertSecondVersionOrUnavailable(reader, description);
+    }
+
+    private void assertSecondVersionOrUnavailable(SimulatedRouter router, String description) {
+        assertThat(router.lookup(service.address()))
                 .as(description)
                 .matches(result -> result instanceof OperationResult.Unavailable
                         || (result instanceof OperationResult.Found found

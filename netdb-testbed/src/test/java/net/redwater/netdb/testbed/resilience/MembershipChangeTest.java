@@ -154,7 +154,11 @@ class MembershipChangeTest {
         foundersAndRelays.forEach(SimulatedRouter::eraseDisk);
 
         foundersAndRelays.forEach(SimulatedRouter::start);
-        network.advanceTime(40_000);
+        // They refuse lookups until what they have lost has expired. The later floodfills keep saving meanwhile.
+        network.advanceTime(network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE));
+        records.forEach((service, record) -> DirectoryAssertions.assertSaved(
+                network.getRouters().get(network.getRouters().size() - 1), service, record));
+        network.advanceTime(100_000);
 
         assertNoneDenied(network.getRouter(3), records);
     }

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.Scenario;
@@ -36,7 +37,7 @@ class RollbackTest {
     private SimulatedRouter reader;
     private ServiceIdentity service;
 
-    /** The replicas crash before any peer has learned a later write counter than the backup's. */
+    /** The replicas crash at the instant of the save. */
     @ParameterizedTest(name = "{0} of the closest")
     @ValueSource(ints = {6, 7, 8})
     void freshBackupsGiveNoAnswerUntilTheOtherReplicasResume(int restoredCount) {
@@ -52,7 +53,7 @@ class RollbackTest {
         network.runUntilHealthy();
     }
 
-    /** No replica is ready. The write counters prove the rollback only after the longer delay. */
+    /** No replica is ready. After the longer delay, all peers know the write counters. */
     @ParameterizedTest(name = "{0} ms after the save")
     @ValueSource(longs = {0, 45_000})
     void rollbackOfAllOtherReplicasAwaitsTheLastTwoHolders(long delayMillis) {
@@ -64,6 +65,22 @@ class RollbackTest {
 
         assertUnavailableFor(30_000);
         paused.forEach(router -> router.setPaused(false));
+        assertFound(reader, service, body);
+    }
+
+    /** No observer remembers a later counter, as after a restart with kept disks. So none can prove that a disk is current. */
+    @Test
+    void rollbackThatNoObserverCanProveAwaitsTheLastHolder() {
+        startNetwork(40, groups -> true);
+        List<SimulatedRouter> replicas = getReplicas();
+        List<SimulatedRouter> others = excludeRouters(floodfills, replicas);
+        others.forEach(router -> router.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
+
+        ServiceRecord body = saveAndRollBack(replicas.subList(1, replicas.size()), replicas.subList(0, 1), 0);
+        others.forEach(router -> router.getMisbehavior().setFloodfillMode(null));
+
+        assertUnavailableFor(30_000);
+        replicas.get(0).setPaused(false);
         assertFound(reader, service, body);
     }
 

@@ -1,0 +1,79 @@
+# Bug 22: restored and lost disks gave confirmed wrong answers (partly fixed)
+
+**Found by** the model testers who reproduced the known limits, on router processes. The documents admitted all three cases.
+
+| Case | How it showed | Cause | State |
+|---|---|---|---|
+| Young backups | 5 of a key's 8 replicas returned to backups from 10 s before a save, 2 holders were cut off, and the eighth had missed the save. Every lookup was stale and confirmed. | Only a peer's memory of a later write counter proves a rollback, and peers learned it every 40 s. | Fixed, unless no such peer is left |
+| Every copy lost | All floodfills lost `records.db`. Lookups of saved records were `NOT_FOUND`, confirmed. | A gap closed once all replicas had been copied, even if each of them knew that it was empty. | Fixed, unless a replica that missed the save keeps its disk |
+| Restored reader | A reader and all floodfills were restored. It accepted version 1 after version 2. | Its version memory is on the restored disk. | Open if all floodfills are restored |
+
+## Young backups
+
+A replica now raises its write counter before it acknowledges a store, and sends it to 2 observers, which it chooses outside the key's groups where it can. They
+fsync it, so it outlasts a power loss of the whole network. A restarted floodfill asks all its observers before it tells a peer that its disk was kept. A
+remembered counter is never replaced by a lower one. [The protocol](../docs/protocol/directory.md#disk-verification) has the details.
+
+| Attempt | Result |
+|---|---|
+| Wait for 2 of 3 observers, for up to 700 ms | Too close to the timeouts of a store's fan-out, 800 and 1,200 ms. A publish among newcomers took 3.8 s against a limit of 3 s, and one on links of 1.1 s failed. A store cost 2.01 records per replica. |
+| Wait for 1 of 3, for up to 150 ms, and then tell 3 more | Both tests pass. The datagrams leave before the acknowledgment, and a crash cannot recall them, so a longer wait gains little. 1.94 records. |
+| **The same with 2, in an order that differs between replicas** | 1.78 records. The replicas of one key no longer choose the same observers. |
+
+It exposed two races. A peer that met a restarted floodfill before that claimed a range waited up to 30 s for its next session; the first success after a
+failure now resets the backoff. And a version that was refused as future-dated ended `REJECTED` if that response came before the save of its successor: in 1 of 16
+seeds before, and in all 16 with slower acknowledgments. It now waits for the successor.
+
+## Every copy lost
+
+Copying all replicas closes a gap only if one of them has been ready for those keys and has not lost its disk since. A successor that has not caught up does not
+count, and neither does a proven rollback. Otherwise the gap lasts for the retention. Its age is now stored, so a restart does not begin the wait again.
+
+A first version derived "has been ready" from a replica's former ranges. Those also cover regions that it still has, so successors passed for holders, and
+`CatchUpTest.successorsDenyNoRecordWhenAllFormerReplicasReturnWithErasedDisks` got `NOT_FOUND`. A gap now records whether its keys were new.
+
+## Cost
+
+In the simulator, one run each. The times are of 200 first publishes among 24 floodfills, in steps of 10 ms.
+
+| | Before | After |
+|---|---|---|
+| Publish, links of 2 to 4 ms: median; p90 | 30; 30 ms | 50; 50 ms |
+| Publish, links of 20 to 200 ms: median; p90 | 820; 1,050 ms | 940; 1,150 ms |
+| Bytes per stored copy of a record of 1,024 bytes, without a bandwidth limit | 1.23 records | 1.78 records |
+| A new service's first save after all 8 floodfills lose their disks | 11 s | 787 s |
+
+Those floodfills are unhealthy for the router retention, 68 minutes. Each announcement costs its sender and each observer an fsync. The wire protocol has a
+new request and a third cause of a gap. Stored gaps of earlier releases open as table changes of age 0.
+
+## What stays open
+
+Each row has two histories that look the same to the routers named. The first demands an answer, and the second forbids it.
+
+| For | First history | Second history | Test that is expected to fail |
+|---|---|---|---|
+| Restarted replicas, their observers and the reader | Version 1 is the newest. 5 replicas restart with their disks, and 2 are cut off. Promise 1 demands version 1. | Version 2 was saved while the replicas reached no other floodfill, and one of them missed it. 5 are restored, and the 2 holders are cut off. | `youngBackupsGiveNoStaleAnswerIfTheReplicasReachedNoOtherFloodfill` |
+| The reader and all floodfills | Version 1 is the newest. All stop, their directories are moved, and they start. Promise 1 demands version 1. | Version 2 was saved and read between the copy and the start. | `restoredReaderAcceptsNoOlderVersion` |
+
+A file's inode or birth time would show the copy, but both histories have one. Even a reader that knows of its restore cannot know whether it had seen a later
+version, so it would have to refuse every record from before its start. If any observer keeps its disk, the second history now ends `UNAVAILABLE`.
+
+Two more cases could be refused, and no fix was built:
+
+| Case | A fix would | Test that is expected to fail |
+|---|---|---|
+| All holders lose their disks, and a replica that missed the save keeps its own. | Make services unavailable for 13 minutes whenever the lost disks could have made a save, from 5 of 8, although the rest nearly always hold the record. | `replicaThatMissedTheSaveAndKeptTheOnlyDiskDeniesNoRecord` |
+| All floodfills but 2 holders are restored. Readers reach the holders, and the restored ones do not. | Mark answers as provisional, so that readers wait for every replica. After each restart of the network, every lookup of a key with an absent replica would then wait for timeouts. | `restoredNetworkGivesNoStaleAnswerWhileOnlyReadersReachTheLastHolders` |
+
+### Observers cannot prove that a disk is current
+
+If all replicas of a key restart and one stays away, the rest wait for it, even with kept disks. The plan was to count a disk at once if no observer remembers a
+later counter. But a replica acknowledges without an observer's reply, since a save may depend only on its replicas. So kept disks look like a rollback after an
+unobserved save. With the rule that one replica must be ready removed, `FailedCallsTest.replicasThatRestartWithTheirDisksAnswerWhileOneIsDown` passes, and
+`RollbackTest.rollbackThatNoObserverCanProveAwaitsTheLastHolder` finds a record where it must be `UNAVAILABLE`. The rule stays, and the first test is still expected to fail.
+
+Refusing stores without a quorum of observers would make the proof sound. It was not built, because publishes would then fail with no faulty replica.
+
+## Tests
+
+`LostCopiesTest`, which has the four expected failures too, and the tests named above.
