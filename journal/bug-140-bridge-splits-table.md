@@ -18,3 +18,17 @@ None of these was built.
 **Tests.** `SplitTest.sidesThatOneFloodfillBridgesDoNotRemoveEachOther` and `sideThatHasJustLostItsBridgeIsRemovedOnlyAfterItsLease`.
 
 **Cost.** A new message, and a new row in `state.db`. A lost third is removed at least one slot of 10 s later. While a bridge lasts, the network stays split and says so in its health.
+
+## The same with fewer than a third
+
+A review of the other thresholds found it there too. With 8 and 4 of 13 floodfills and one bridge, the 8 removed the 4 after a minute. The 4 reached over a third, so they were not cut off, and kept answering.
+
+**Fix.** A floodfill that reaches under half of its table keeps counting the members that list it (`ListingMonitor`). With 40 floodfills, the bridges at first took over 60 s to adopt the removal,
+so a poll that shows such a removal is repeated at once. Asking for agreement before an ordinary removal was not built: liars could refuse it for good, while silent members are removed in the end.
+
+**Test.** `SplitTest.removedSideThatReachesAThirdOnlyThroughBridgesStopsAnswering`.
+
+**Cost.** Up to 50 requests a second from each floodfill of a minority.
+
+**Not covered.** The side stops only when its bridges have polled, which no timer bounds. `SplitModel` also finds a stale read without its assumption `BRIDGE_MISSES_NO_SAVE`:
+the publisher's side has gained a member, and a bridge that lost the flood completes a read in the old table. No floodfill knows which members are bridges.

@@ -21,6 +21,10 @@ None of these was built.
 **Test.** `MembershipChangeTest.smallerSideMissesNoSaveAfterTheLargerOneHasGainedVolunteers`. Its first version did not reach the case of an early listing, because both sides listed the
 volunteers; they now ignore the smaller side's probes. On real processes, 20 of the 64 publishes are saved, and all their lookups on the smaller side are `UNAVAILABLE`.
 
+`ReplicationModelTest.noReadMissesASaveAcrossAPartition` searches every split of up to 20 floodfills, with admissions, opt-outs and erased founders, and finds a stale read without each rule but one: the refusals of newcomers
+would suffice without the stop of admissions.
+It showed that an early newcomer could lift a side from under a third to over it, so the cut-off now applies to the common table too.
+
 **Cost.** Volunteers wait while a third of the floodfills, and at least 4 or half, are silent. Votes have a new flag, and earlier releases discard a vote that sets it. `state.db` has a new row.
 
 **Not covered.** A split that takes over 60 s to detect, and members that change sides during it.

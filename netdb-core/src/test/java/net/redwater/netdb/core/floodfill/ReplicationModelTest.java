@@ -104,4 +104,23 @@ class ReplicationModelTest {
             }
         }
     }
+
+    @ParameterizedTest
+    @EnumSource
+    void noReadMissesASaveAcrossAPartition(SplitModel.History history) {
+        SplitModel model = new SplitModel(history, EnumSet.allOf(SplitModel.Rule.class));
+
+        assertThat(model.search()).isEmpty();
+        assertThat(model.hasChangedTables()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void readMissesASaveAcrossAPartitionWithoutTheRule(SplitModel.Rule rule) {
+        assertThat(Arrays.stream(SplitModel.History.values())
+                        .flatMap(history ->
+                                new SplitModel(history, EnumSet.complementOf(EnumSet.of(rule))).search().stream())
+                        .findFirst())
+                .isPresent();
+    }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -191,6 +192,29 @@ class SplitTest {
                         .anyMatch(router -> router.getFloodfills().size() < 9),
                 MembershipCluster.LOSS_TIMEOUT_MILLIS + 60_000);
         assertThat(minority).noneMatch(router -> router.getMembership().isReadable());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13, 4, 1", "20, 6, 1", "40, 12, 3"})
+    void removedSideThatReachesAThirdOnlyThroughBridgesStopsAnswering(int founderCount, int sideSize, int bridgeCount) {
+        MembershipCluster cluster = MembershipCluster.start(founderCount, 0);
+        List<MembershipRouter> side = cluster.getRouters(0, sideSize);
+        List<MembershipRouter> majority = cluster.getRouters(sideSize + bridgeCount, founderCount);
+        separateSides(cluster, side, majority);
+        cluster.waitUntil(
+                () -> majority.stream()
+                        .anyMatch(router -> router.getFloodfills().size() == founderCount - sideSize),
+                150_000);
+
+        cluster.advanceTime(SlotSchedule.MAX_VIEW_LAG_MILLIS);
+
+        cluster.assertThroughout(
+                60_000,
+                router -> assertThat(side)
+                        .noneMatch(
+                                removed -> removed.getMembership().isReadable() && removed.findEntry(removed) != null));
+        cluster.healPartition();
+        cluster.waitForAgreement(founderCount, MembershipCluster.ESTABLISHMENT_MILLIS);
     }
 
     @Test

@@ -20,9 +20,6 @@ import net.redwater.netdb.core.wire.ByteWriter;
 final class LossAgreement {
     private static final int MAX_SAMPLE_SIZE = 32;
 
-    /** Bounds the requests of one floodfill to 50 a second while the others disagree. */
-    private static final long INTERVAL_MILLIS_PER_MEMBER = 20;
-
     private final MembershipContext context;
     private final LongPredicate isSilent;
     private final LongPredicate isLost;
@@ -65,7 +62,7 @@ final class LossAgreement {
         nextCountMillis = Long.MAX_VALUE;
         new QuorumProbe(context, table, payload.toByteArray(), TableReachability::reachesMajority, agreed -> {
                     agreedMembers = agreed ? Set.copyOf(lostMembers) : Set.of();
-                    nextCountMillis = context.getMonotonicMillis() + INTERVAL_MILLIS_PER_MEMBER * table.size();
+                    nextCountMillis = context.getMonotonicMillis() + QuorumProbe.getRepeatDelayMillis(table);
                 })
                 .skipMembers(isSilent)
                 .sendProbes();

@@ -33,6 +33,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.QuorumPolicy;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public final class RosterMaintainer {
 
     /** The time allowed for finding every silent member after a start. */
     private static final long LOSS_DETECTION_MILLIS = SlotSchedule.MAX_READ_LAG_MILLIS;
+
+    /** A smaller side reaches a third of the table only through so many bridges that its own polls show it its removal. */
+    private static final int MIN_SIDE_DIVISOR = 6;
 
     /** A shorter silence ends before gossip has made most floodfills probe this one. */
     private static final long MIN_INTERRUPTION_MILLIS = 5000;
@@ -69,6 +73,7 @@ public final class RosterMaintainer {
     private final IndirectProber indirectProber;
     private final RemovalGuard guard;
     private final LossAgreement lossAgreement;
+    private final ListingMonitor listingMonitor;
     private final PartitionRecovery partitionRecovery;
     private final FormerMembers formerMembers;
     private final CandidateRegistry candidates;
@@ -113,8 +118,8 @@ public final class RosterMaintainer {
         departures = new DepartureTracker(context, local, prober);
         indirectProber = new IndirectProber(context, local, prober, departures);
         guard = new RemovalGuard(context, store, prober);
-        lossAgreement = new LossAgreement(
-                context, position -> isSilent(position) && !departures.isOptedOut(position), this::isLost);
+        lossAgreement = new LossAgreement(context, this::isUnreachable, this::isLost);
+        listingMonitor = new ListingMonitor(context, this::isUnreachable);
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         candidates = new CandidateRegistry(context, store, prober);
@@ -217,6 +222,15 @@ public final class RosterMaintainer {
         boolean fresh = local.isFresh() && !local.isRemovalPossible();
         partitionRecovery.reviewVetoes(delta);
         previousPollChanges = new HashSet<>(fresh ? delta.changes() : List.of());
+        long missedRemovalCount = previousPollChanges.stream()
+                .filter(change -> change.member() == null && !repeatedChanges.contains(change))
+                .count();
+        if (2 * missedRemovalCount >= ReplicaGroups.GROUP_SIZE
+                && MIN_SIDE_DIVISOR * missedRemovalCount >= local.getRoster().size()) {
+            // They may be a side of a split that this floodfill bridges, and that serves reads while this one lists it
+            // (R15).
+            context.schedule(0, refresher::refreshWidely);
+        }
         return new RosterDelta(delta.changes().stream()
                 .filter(change -> !fresh || repeatedChanges.contains(change) || isUrgent(change))
                 .filter(change -> !partitionRecovery.isVetoed(change))
@@ -255,7 +269,7 @@ public final class RosterMaintainer {
         updateSplit(tables);
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
-        updateCutOff(tables.get(0));
+        updateCutOff(tables);
         departures.probeSuspects(guard.isOpen());
         gossip.setGossip(
                 new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
@@ -344,7 +358,8 @@ public final class RosterMaintainer {
      * Only a side with over two thirds of the floodfills removes the other (R15). Polls are samples, which succeed now and
      * then on the other side too, so this exact count overrules them.
      */
-    private void updateCutOff(TableReachability table) {
+    private void updateCutOff(List<TableReachability> tables) {
+        TableReachability table = tables.get(0);
         long nowMillis = context.getMonotonicMillis();
         if (2 * table.silentCount() < table.memberCount()
                 && !refresher.isIsolated()
@@ -353,7 +368,8 @@ public final class RosterMaintainer {
         } else {
             local.recordInterruption();
         }
-        boolean cutOff = table.isCutOff();
+        listingMonitor.handleTick(local.getTable(), !table.reachesHalf() && !table.isCutOff());
+        boolean cutOff = tables.stream().anyMatch(TableReachability::isCutOff) || listingMonitor.isCutOff();
         if (cutOff == local.isCutOff()) {
             return;
         }
@@ -437,6 +453,10 @@ public final class RosterMaintainer {
         return dueMembers.stream()
                 .filter(member -> !retainedPositions.contains(member.getPosition()))
                 .toList();
+    }
+
+    private boolean isUnreachable(long position) {
+        return isSilent(position) && !departures.isOptedOut(position);
     }
 
     private boolean isOptedOut(long position) {

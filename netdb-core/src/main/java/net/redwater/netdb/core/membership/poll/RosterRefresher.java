@@ -15,7 +15,6 @@ import net.redwater.netdb.core.membership.state.ClockComparison;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
-import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
@@ -306,10 +305,7 @@ public final class RosterRefresher {
     private void countListings(RosterPoll.Result result, boolean wide, FloodfillTable table) {
         RosterPoll probingPoll = poll;
         boolean expired = lease.isExpired();
-        byte[] payload = MembershipMessage.CHECK_LISTING
-                .createWriter()
-                .writeLong(context.getOwnPosition())
-                .toByteArray();
+        byte[] payload = QuorumProbe.createListingCheck(context);
         new QuorumProbe(
                         context,
                         table,

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.overload.Priority;
@@ -24,6 +25,7 @@ public final class QuorumProbe {
     private static final byte[] AGREEMENT = {1};
     private static final byte[] DISAGREEMENT = {0};
     private static final int MAX_PENDING_COUNT = 64;
+    private static final long REPEAT_DELAY_MILLIS_PER_MEMBER = 20;
 
     private final MembershipContext context;
     private final byte[] payload;
@@ -49,6 +51,19 @@ public final class QuorumProbe {
         memberCount = table.size();
         unprobedPeers =
                 new ArrayDeque<>(PeerSample.draw(context, table, memberCount).peers());
+    }
+
+    /** Returns the question whether a member's roster lists this floodfill. */
+    public static byte[] createListingCheck(MembershipContext context) {
+        return MembershipMessage.CHECK_LISTING
+                .createWriter()
+                .writeLong(context.getOwnPosition())
+                .toByteArray();
+    }
+
+    /** Returns the delay between two counts of {@code table} that limits a floodfill to 50 requests a second. */
+    public static long getRepeatDelayMillis(FloodfillTable table) {
+        return REPEAT_DELAY_MILLIS_PER_MEMBER * table.size();
     }
 
     public static void sendReply(IncomingRequest request, boolean agrees) {
