@@ -7,6 +7,8 @@ the table of 7 returned.
 
 **Fix.** A backup is obsolete if the recovery removes all of its later members, and any other is restored without the lost ones.
 
-**Test.** `RosterBackupTest.recoveryWithOnlyFoundersIsNotUndoneByTheirBackups`.
+The tester also suspected that taking the recovery out of the file would undo it, because the reduced roster was not saved until its next change. It is now saved at the start.
+
+**Tests.** `RosterBackupTest.recoveryWithOnlyFoundersIsNotUndoneByTheirBackups`, `ShrinkingTableTest.recoveryWhoseSurvivorsAreAllFoundersRestoresService` and `SplitTest.survivorsKeepTheirTableWhenTheRecoveryIsTakenOutOfTheFile`.
 
 **Cost.** None measured.

@@ -38,6 +38,7 @@ final class SplitModel {
         /** An assumption. A floodfill that reaches both sides gets the flood of a save, or has left the key's groups and does not answer. */
         BRIDGE_MISSES_NO_SAVE,
         SHRUNK_GROUP_REFUSES,
+        OPTED_OUT_MEMBERS_PREVENT_NO_CUT_OFF,
         READER_IGNORES_ERASED_FOUNDERS
     }
 
@@ -109,7 +110,9 @@ final class SplitModel {
         int maxBridgeCount = history == History.UNCHANGED ? MAX_BRIDGE_COUNT : 0;
         for (int size = QuorumPolicy.MIN_REPLICA_COUNT; size <= MAX_TABLE_SIZE; size++) {
             for (int bridgeCount = 0; bridgeCount <= maxBridgeCount; bridgeCount++) {
-                for (int farCount = 1; farCount + bridgeCount < size; farCount++) {
+                // A removal of opted-out members leaves 3, and the search does not model the ones that stay listed.
+                int minNearCount = history == History.OPTED_OUT ? QuorumPolicy.MIN_REPLICA_COUNT : 1;
+                for (int farCount = 1; farCount + bridgeCount + minNearCount <= size; farCount++) {
                     addState(new State(
                             size - farCount - bridgeCount,
                             farCount,
@@ -215,8 +218,10 @@ final class SplitModel {
         boolean leaseExpired = state.phase == Phase.LOSS_TIMEOUT_OVER
                 && rules.contains(Rule.MINORITY_STOPS_AT_THE_END_OF_ITS_LEASE)
                 && !new TableReachability(state.getCommonCount(), state.nearCount).reachesHalf();
-        // Members that have opted out remove each other too.
-        return history != History.OPTED_OUT
+        boolean mayBeRemovedAlready = history == History.OPTED_OUT
+                && rules.contains(Rule.OPTED_OUT_MEMBERS_PREVENT_NO_CUT_OFF)
+                && new TableReachability(state.getCommonCount(), state.nearCount).isCutOffWithout(state.farCount);
+        return !mayBeRemovedAlready
                 && !leaseExpired
                 && !new TableReachability(
                                 state.getCommonCount(), state.nearCount + (bridgesCount ? 0 : state.bridgeCount))

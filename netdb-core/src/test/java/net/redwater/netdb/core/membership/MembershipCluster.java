@@ -143,6 +143,11 @@ final class MembershipCluster {
                 new NetworkRecovery(timeMillis, keys));
     }
 
+    void removeRecovery() {
+        definition = new NetworkDefinition(
+                PARAMETERS, definition.epochSchedule(), definition.founders(), definition.seeds());
+    }
+
     void replaceSeeds(List<MembershipRouter> seeds) {
         definition = definition.withSeeds(
                 seeds.stream().map(MembershipRouter::getContact).toList());

@@ -353,4 +353,19 @@ class SplitTest {
 
         cluster.waitForAgreement(20, 60_000);
     }
+
+    @Test
+    void survivorsKeepTheirTableWhenTheRecoveryIsTakenOutOfTheFile() {
+        MembershipCluster cluster = MembershipCluster.start(8, 0);
+        List<MembershipRouter> survivors = cluster.getRouters(0, 3);
+        cluster.getRouters(3, 8).forEach(MembershipRouter::crash);
+        cluster.declareSurvivors(survivors);
+        survivors.forEach(MembershipRouter::restart);
+        cluster.advanceTime(30_000);
+        cluster.removeRecovery();
+
+        survivors.forEach(MembershipRouter::restart);
+
+        cluster.waitForAgreement(3, 5000);
+    }
 }

@@ -269,7 +269,7 @@ public final class RosterMaintainer {
         updateSplit(tables);
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
-        updateCutOff(tables);
+        updateCutOff(tables, optedOutCount);
         departures.probeSuspects(guard.isOpen());
         gossip.setGossip(
                 new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
@@ -358,7 +358,7 @@ public final class RosterMaintainer {
      * Only a side with over two thirds of the floodfills removes the other (R15). Polls are samples, which succeed now and
      * then on the other side too, so this exact count overrules them.
      */
-    private void updateCutOff(List<TableReachability> tables) {
+    private void updateCutOff(List<TableReachability> tables, int optedOutCount) {
         TableReachability table = tables.get(0);
         long nowMillis = context.getMonotonicMillis();
         if (2 * table.silentCount() < table.memberCount()
@@ -369,12 +369,18 @@ public final class RosterMaintainer {
             local.recordInterruption();
         }
         listingMonitor.handleTick(local.getTable(), !table.reachesHalf() && !table.isCutOff());
-        boolean cutOff = tables.stream().anyMatch(TableReachability::isCutOff) || listingMonitor.isCutOff();
+        boolean mayBeRemovedAlready = table.isCutOffWithout(optedOutCount);
+        boolean cutOff = mayBeRemovedAlready
+                || tables.stream().anyMatch(TableReachability::isCutOff)
+                || listingMonitor.isCutOff();
         if (cutOff == local.isCutOff()) {
             return;
         }
         if (cutOff) {
-            local.markCutOff(majorityMillis - DETECTION_MILLIS);
+            local.markCutOff(
+                    mayBeRemovedAlready
+                            ? nowMillis - SlotSchedule.MAX_READ_LAG_MILLIS
+                            : majorityMillis - DETECTION_MILLIS);
         } else {
             local.clearCutOff();
         }

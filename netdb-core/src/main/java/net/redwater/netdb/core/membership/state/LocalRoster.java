@@ -104,6 +104,8 @@ public final class LocalRoster {
                 .forEach(roster -> initializeRoster(roster, Origin.DISK));
         if (origin == Origin.DISK && hasLostMembers()) {
             initializeRoster(removeLostMembers(getRoster()), Origin.DISK);
+            // The recovery may be taken out of the network file again.
+            saveRoster();
         }
         // Like a router that has joined, it must not depend on the seeds after a restart.
         if (origin == Origin.IMPORT) {

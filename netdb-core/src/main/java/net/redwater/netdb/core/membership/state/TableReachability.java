@@ -17,6 +17,16 @@ public record TableReachability(int memberCount, int silentCount) {
         return 3 * silentCount > 2 * memberCount;
     }
 
+    /**
+     * Returns whether the silent members could have removed {@code optedOutCount} of the reachable ones before they fell silent, and then
+     * be a table that saves records, and from which the rest are {@link #isCutOff cut off}.
+     */
+    public boolean isCutOffWithout(int optedOutCount) {
+        return optedOutCount > 0
+                && silentCount >= QuorumPolicy.MIN_REPLICA_COUNT
+                && new TableReachability(memberCount - optedOutCount, silentCount).isCutOff();
+    }
+
     /** Returns whether the silent members could keep their table current, and make a read in it, which takes half of a group. */
     public boolean isSplit() {
         return !allowsRemovals() && 2 * silentCount >= Math.min(memberCount, ReplicaGroups.GROUP_SIZE);
