@@ -28,8 +28,7 @@ final class CallDispatcher {
             new Failure.Rejected("the router's loop has too many calls waiting to start a publication; start it again");
 
     private final Executor loop;
-
-    private final CallbackPool callbackPool = new CallbackPool(new DefaultThreadFactory("netdb-callback", true));
+    private final CallbackPool callbackPool;
 
     /** Calls that the loop has not taken yet. Cancelled ones count too, which bounds the loop's queue. */
     private final AtomicInteger queuedCallCount = new AtomicInteger();
@@ -40,7 +39,12 @@ final class CallDispatcher {
     private volatile boolean closed;
 
     CallDispatcher(Executor loop) {
+        this(loop, new CallbackPool(new DefaultThreadFactory("netdb-callback", true)));
+    }
+
+    CallDispatcher(Executor loop, CallbackPool callbackPool) {
         this.loop = loop;
+        this.callbackPool = callbackPool;
     }
 
     /**

@@ -1,0 +1,141 @@
+package net.redwater.netdb.router;
+
+import static net.redwater.netdb.router.HostingHistory.ALL_READERS;
+import static net.redwater.netdb.router.HostingHistory.NEVER;
+import static net.redwater.netdb.router.HostingOrder.CALL_TIMEOUT_MILLIS;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.router.HostingHistory.Call;
+import net.redwater.netdb.router.HostingHistory.Lookup;
+import net.redwater.netdb.router.HostingHistory.Moment;
+import net.redwater.netdb.router.HostingHistory.Signature;
+import net.redwater.netdb.router.HostingOracle.Rule;
+
+/** Checks that no record that takes effect has a reader whom its predecessors exclude, unless a call has permitted that. */
+final class ReaderOracle {
+    private final HostingHistory history;
+    private final NetworkParameters parameters;
+    private final HostingOrder order;
+    private final HostingOracle oracle;
+
+    /** The readers that a successor of each record may keep. */
+    private final Map<Signature, Integer> admittedReaders = new HashMap<>();
+
+    ReaderOracle(HostingHistory history, NetworkParameters parameters, HostingOrder order, HostingOracle oracle) {
+        this.history = history;
+        this.parameters = parameters;
+        this.order = order;
+        this.oracle = oracle;
+    }
+
+    void checkRecords() {
+        Map<Signature, Long> effectMillis = new HashMap<>();
+        history.signatures.forEach(signature -> effectMillis.put(signature, order.getSaveMillis(signature)));
+        for (Lookup lookup : history.lookups) {
+            if (lookup.result() instanceof OperationResult.Found found) {
+                effectMillis.merge(history.findSignature(found.record()), lookup.endMillis(), Math::min);
+            }
+        }
+        history.signatures.stream()
+                .sorted(Comparator.comparingLong(signature -> signature.moment.millis()))
+                .forEach(signature -> checkRecord(signature, effectMillis.get(signature)));
+    }
+
+    /** {@code effectMillis} is when it was first saved or found, if ever. */
+    private void checkRecord(Signature signature, long effectMillis) {
+        long millis = signature.moment.millis();
+        List<Signature> predecessors = order.listCandidates(millis, millis);
+        int inheritedReaders = order.listSavedBefore(millis).isEmpty()
+                ? ALL_READERS
+                : predecessors.stream()
+                        .mapToInt(other -> admittedReaders.getOrDefault(other, 0))
+                        .reduce(0, (first, second) -> first | second);
+        Call call = signature.call;
+        int readers = call == null ? ALL_READERS : call.arguments.readers();
+        if ((readers & ~inheritedReaders) == 0 || (call != null && hasPermission(signature, call))) {
+            admittedReaders.put(signature, readers);
+        } else {
+            Optional<String> limit = findLimit(signature, predecessors);
+            admittedReaders.put(signature, limit.isPresent() ? readers : readers & inheritedReaders);
+            if (effectMillis != NEVER) {
+                limit.ifPresent(oracle::countExcuse);
+            }
+        }
+        if (call != null && effectMillis != NEVER) {
+            oracle.checkRule(
+                    Rule.READERS_DO_NOT_WIDEN,
+                    admittedReaders.get(signature) == readers,
+                    effectMillis,
+                    () -> signature + " has the readers " + readers + ", but " + predecessors + " admit only "
+                            + inheritedReaders);
+        }
+    }
+
+    /** A permission lasts until the first save, also across a host's updates that add no reader. */
+    private boolean hasPermission(Signature signature, Call call) {
+        return history.calls.stream()
+                .filter(widening -> widening.arguments.widens()
+                        && (widening.id == call.id
+                                || (call.kind.isHosted()
+                                        && widening.kind == call.kind
+                                        && widening.start.precedes(call.start)))
+                        && (call.arguments.readers() & ~widening.arguments.readers()) == 0)
+                .anyMatch(widening -> order.listSavedBefore(signature.moment.millis() - CALL_TIMEOUT_MILLIS).stream()
+                        .noneMatch(saved -> saved.call != null
+                                && saved.call.id >= widening.id
+                                && saved.moment.precedes(signature.moment)
+                                && saved.moment.writeLossCount() == signature.moment.writeLossCount()));
+    }
+
+    /** Returns the entry of "What a host cannot know" in docs/services.md that applies to {@code signature}. */
+    private Optional<String> findLimit(Signature signature, List<Signature> predecessors) {
+        Moment moment = signature.moment;
+        if (signature.call == null) {
+            return signature.record.getBody().length == 0 && !hasSavedRestriction(moment)
+                    ? Optional.of("a withdrawal by a router that has not seen the restriction")
+                    : Optional.empty();
+        }
+        List<Signature> others = predecessors.stream()
+                .filter(other -> other.moment.host() != moment.host())
+                .toList();
+        long deletionMillis = 2 * parameters.maxClockSkewMillis() - order.dateErrorMillis;
+        if (others.stream()
+                .anyMatch(other -> other.moment.millis() + parameters.serviceLifetimeMillis() + deletionMillis
+                        <= moment.millis())) {
+            return Optional.of("the network has deleted another host's narrower record");
+        }
+        boolean isRenewal = order.listSavedBefore(moment.millis() - CALL_TIMEOUT_MILLIS).stream()
+                .reduce((first, second) -> second)
+                .filter(last -> last.key == signature.key
+                        && last.call != null
+                        && last.call.arguments.readers() == signature.call.arguments.readers())
+                .isPresent();
+        return !isRenewal
+                        && others.stream()
+                                .anyMatch(other -> order.getSaveMillis(other) >= moment.millis() - CALL_TIMEOUT_MILLIS
+                                        && order.getSaveMillis(other) != NEVER)
+                ? Optional.of("two hosts change the list or the key at once")
+                : Optional.empty();
+    }
+
+    /** Returns whether the last record that the host has saved before {@code moment} is restricted, and no other host has saved a public one since. */
+    private boolean hasSavedRestriction(Moment moment) {
+        boolean isRestricted = false;
+        for (Signature signature : history.signatures) {
+            if (signature.call != null && signature.countCopies(moment.millis()) > 0) {
+                isRestricted = signature.call.arguments.readers() != ALL_READERS
+                        && (isRestricted
+                                || (signature.moment.precedes(moment)
+                                        && signature.moment.writeLossCount() == moment.writeLossCount()
+                                        && order.getSaveMillis(signature) < moment.millis()));
+            }
+        }
+        return isRestricted;
+    }
+}
