@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -65,7 +66,8 @@ public final class Client implements AutoCloseable {
         Client client = new Client(dispatcher, metrics, clientFactory, watchTableFactory, closeListener);
         dispatcher.runOnLoop(client::getOrCreateClient);
         synchronized (client) {
-            client.routerCloseListener = dispatcher.addCloseListener(client::close);
+            client.routerCloseListener =
+                    dispatcher.addCloseListener(() -> client.close(dispatcher.getCallbackExecutor()));
         }
         return client;
     }
@@ -131,6 +133,11 @@ public final class Client implements AutoCloseable {
     /** Closes the watches, and releases the tunnels once the lookups in progress have ended. Later lookups are {@link Failure.Unavailable}. */
     @Override
     public void close() {
+        close(Runnable::run);
+    }
+
+    /** {@code watchCloser} runs the application's callbacks of each watch's close future. */
+    private void close(Executor watchCloser) {
         List<Watch> closingWatches;
         synchronized (this) {
             if (closed) {
@@ -140,7 +147,7 @@ public final class Client implements AutoCloseable {
             routerCloseListener.cancel();
             closingWatches = List.copyOf(openWatches);
         }
-        closingWatches.forEach(Watch::close);
+        closingWatches.forEach(watch -> watchCloser.execute(watch::close));
         dispatcher.runOnLoop(() -> getOrCreateClient().close());
         closeListener.run();
     }

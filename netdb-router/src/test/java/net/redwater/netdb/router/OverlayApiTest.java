@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
@@ -124,9 +125,15 @@ class OverlayApiTest {
                 .getFirstResult()
                 .join();
 
-        router.close();
+        CompletableFuture<Void> unblocked = new CompletableFuture<>();
+        client.watch(service.address(), result -> {}).getCloseFuture().thenRun(unblocked::join);
 
-        assertThat(watch.getCloseFuture()).isDone();
+        try {
+            assertThat(CompletableFuture.runAsync(router::close)).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(watch.getCloseFuture()).succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            unblocked.complete(null);
+        }
         for (Client closedClient : List.of(client, router.createClient("late"))) {
             assertThatThrownBy(() -> closedClient.watch(service.address(), result -> {}))
                     .isInstanceOf(IllegalStateException.class);
