@@ -32,6 +32,15 @@ count, and neither does a proven rollback. Otherwise the gap lasts for the reten
 A first version derived "has been ready" from a replica's former ranges. Those also cover regions that it still has, so successors passed for holders, and
 `CatchUpTest.successorsDenyNoRecordWhenAllFormerReplicasReturnWithErasedDisks` got `NOT_FOUND`. A gap now records whether its keys were new.
 
+## On router processes
+
+| Case | Before | After |
+|---|---|---|
+| Young backups, 13 floodfills | Every lookup stale, in 3 of 3 runs | All 20 lookups of 2 runs `UNAVAILABLE`; with current disks, all 12 found |
+| All 4 floodfills lose `records.db` | 5 of 5 `NOT_FOUND` | 5 of 5 `UNAVAILABLE`; with one kept disk, all found |
+| 6 of 8 floodfills restored, with no link to the 2 holders | 104 of 168 stale | 55 of 84 stale, in one run |
+| The reader and all floodfills restored | The older version | The same |
+
 ## Cost
 
 In the simulator, one run each. The times are of 200 first publishes among 24 floodfills, in steps of 10 ms.

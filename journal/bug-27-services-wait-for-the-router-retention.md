@@ -21,4 +21,7 @@ silence gives a false `NOT_FOUND` if the silent replicas kept saving behind a pa
 **Tests.** `MembershipChangeTest.replicasWithoutASourceAnswerForAServiceAfterTheServiceRetention`, and
 `CatchUpTest.successorsWithoutASourceTakeANewServiceButDenyNoRouterAfterTheServiceRetention`.
 
+**On router processes**, with a retention of 140 s, the same fault ended for existing and new services together, 206 s after it began. That includes the time until the
+absent floodfill's removal. One run.
+
 **Cost.** A change of the wire protocol. The floodfills stay unhealthy for the router retention, because they cannot answer for absent routers.
