@@ -126,7 +126,8 @@ class OverlayApiTest {
                 .join();
 
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
-        client.watch(service.address(), result -> {}).getCloseFuture().thenRun(unblocked::join);
+        var unused =
+                client.watch(service.address(), result -> {}).getCloseFuture().thenRun(unblocked::join);
 
         try {
             assertThat(CompletableFuture.runAsync(router::close)).succeedsWithin(Duration.ofSeconds(30));
