@@ -145,3 +145,132 @@ each decision; [docs](../docs) has the current ones.
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)
 - [Keeping CI's result a function of the commit](intermittent-tests.md)
 - [Testing an upgrade on the files of release 0.1.0](upgrade-fixture.md)
+
+## Bugs
+
+One page per bug. The [README](../README.md#known-issues) lists those that are open.
+
+- [Bug 01: after a lapse, an expired version hid and erased a delegated key's saved record](bug-01-lower-version-after-lapse.md)
+- [Bug 02: a call was SAVED although every replica had refused it](bug-02-false-saved.md)
+- [Bug 03: one failed read at the start erased an intact records.db](bug-03-read-error-erases-records.md)
+- [Bug 04: a failed write of a registration was never repeated](bug-04-failed-registration-write.md)
+- [Bug 05: an ended registration signed again](bug-05-ended-registration-signs.md)
+- [Bug 06: a standby overwrote its live primary's record](bug-06-standby-overwrites-primary.md)
+- [Bug 07: a rejected update destroyed the working registration](bug-07-rejected-update.md)
+- [Bug 08: a withdrawal was signed after the registration that followed it](bug-08-calls-reordered.md)
+- [Bug 09: a retired host published again after a restart](bug-09-retired-host-restarts.md)
+- [Bug 10: after an upgrade, a reader denied a live record](bug-10-upgrade-false-not-found.md)
+- [Bug 11: each new watch cancelled the lookup of its target's other watches](bug-11-watch-starvation.md)
+- [Bug 12: a watch ignored a record that resumed with a lower version](bug-12-watch-ignores-lower-version.md)
+- [Bug 13: one flipped bit blocked the other floodfills' catch-up](bug-13-corrupt-row-blocks-catch-up.md)
+- [Bug 14: a REJECTED record became live at the next rotation](bug-14-rejected-record-after-rotation.md)
+- [Bug 15: an option with an unpaired surrogate was saved altered, and could prevent every start](bug-15-unpaired-surrogate.md)
+- [Bug 16: lost registrations went unreported (partly fixed)](bug-16-unreported-registry-loss.md)
+- [Bug 17: ordinary commands took a service down or replaced it](bug-17-commands-end-a-service.md)
+- [Bug 18: the smaller side of a partition gave stale answers once the larger side had grown](bug-18-growth-during-a-partition.md)
+- [Bug 19: erased founders formed a second network](bug-19-erased-founders.md)
+- [Bug 20: the sides of a long partition never merged](bug-20-sides-never-merge.md)
+- [Bug 21: removed floodfills that returned as a majority denied live records](bug-21-returning-majority.md)
+- [Bug 22: restored and lost disks gave confirmed wrong answers (partly fixed)](bug-22-restores-and-lost-copies.md)
+- [Bug 23: a clock error that most routers share gave a confirmed `NOT_FOUND`](bug-23-shared-clock-errors.md)
+- [Bug 24: floodfills that opted out together stopped all publishes](bug-24-joint-opt-outs.md)
+- [Bug 25: moving most floodfills at once stopped the network](bug-25-joint-move.md)
+- [Bug 26: a floodfill behind a forwarded port of another number never caught up](bug-26-forwarded-port.md)
+- [Bug 27: replicas without a source blocked services for the routers' retention](bug-27-services-wait-for-the-router-retention.md)
+- [Bug 28: survivors took turns removing and listing lost floodfills](bug-28-removal-livelock.md)
+- [Bug 29: losing 2 of 3 founders locked new routers out](bug-29-lost-founders.md)
+- [Bug 30: a floodfill that returned with only its key lost its age](bug-30-restored-identity-loses-age.md)
+- [Bug 31: a returning floodfill lost its age if most others had joined meanwhile](bug-31-age-lost-after-growth.md)
+- [Bug 32: after a small clock step, a suspend of one machine failed its publishes](bug-32-suspend-after-small-step.md)
+- [Bug 33: a rejected widening erased a private service's restriction](bug-33-rejected-widening-erases-restriction.md)
+- [Bug 34: a failed write of a restriction made a private service public](bug-34-failed-restriction-write.md)
+- [Bug 35: after versions fell, a host readmitted a removed client](bug-35-restriction-frozen-after-lapse.md)
+- [Bug 36: a conditional version readmitted a removed client](bug-36-conditional-version-readmits.md)
+- [Bug 37: after an upgrade, a removed client was readmitted](bug-37-upgrade-readmits-removed-client.md)
+- [Bug 38: a private service gained readers without `--widen-readers` (partly fixed)](bug-38-private-service-gains-readers.md)
+- [Bug 39: a minority of liars stalled every router's polls](bug-39-roster-download-stall.md)
+- [Bug 40: two hostile replicas hid a record with invalid attachments](bug-40-invalid-attachments.md)
+- [Bug 41: one client evicted the honest relays by claiming their contacts](bug-41-claimed-relay-contacts.md)
+- [Bug 42: an HTTP client without the token filled the heap](bug-42-unread-http-responses.md)
+- [Bug 43: a retired delegated key worked again after one retention](bug-43-retired-key-works-again.md)
+- [Bug 44: health and the console showed IP addresses](bug-44-address-in-health.md)
+- [Bug 45: a full version memory failed every identity's lookups of new keys](bug-45-version-memory-full.md)
+- [Bug 46: the write queue dropped deletions, which filled the version memory](bug-46-dropped-deletions.md)
+- [Bug 47: one warning to a blocked stderr stopped the router](bug-47-blocked-stderr.md)
+- [Bug 48: one failed thread creation hung every later call](bug-48-failed-thread-creation.md)
+- [Bug 49: eight blocked callbacks hung every call](bug-49-blocked-callbacks.md)
+- [Bug 50: timed-out lookups queued without a bound](bug-50-timed-out-lookups.md)
+- [Bug 51: concurrent changes of options ended the router with OutOfMemoryError](bug-51-options-burst.md)
+- [Bug 52: the lookups of watches had no router-wide limit, and exhausted the heap](bug-52-watches-fill-the-heap.md)
+- [Bug 53: a router was healthy while its service was dead, its disk stalled or it refused stores](bug-53-false-health.md)
+- [Bug 54: a relay or candidate with an unreachable address was healthy](bug-54-unreachable-relay.md)
+- [Bug 55: register, withdraw and unregister had no deadline on a slow disk](bug-55-registry-deadline.md)
+- [Bug 56: a burst of private publishes blocked the event loop](bug-56-private-publish-burst.md)
+- [Bug 57: a vanished client's streams stayed open](bug-57-vanished-stream-clients.md)
+- [Bug 58: idle connections or watches locked the API out](bug-58-api-lockout.md)
+- [Bug 59: replacing the API token ended `--keep-alive` and `--watch`](bug-59-token-change-ends-streams.md)
+- [Bug 60: a publication never retried a local BUSY](bug-60-keep-alive-never-retries.md)
+- [Bug 61: a standby took over too late from short-lived entry points](bug-61-standby-margin.md)
+- [Bug 62: hosts superseded each other until their calls failed](bug-62-concurrent-publish-livelock.md)
+- [Bug 63: `udp_advertise` was ignored without `reachability = "public"`](bug-63-advertised-endpoint-ignored.md)
+- [Bug 64: a founder without hairpinning failed publishes in a small network](bug-64-no-hairpinning.md)
+- [Bug 65: an advertised address that was assigned after the start was never used](bug-65-address-assigned-late.md)
+- [Bug 66: an interrupted `init` left empty files that blocked every start](bug-66-empty-files-after-init.md)
+- [Bug 67: a truncated class archive crashed every start](bug-67-unsynced-class-archive.md)
+- [Bug 68: commands exited with 0 when their output was lost](bug-68-lost-output.md)
+- [Bug 69: `Router.close` left watches open and silent](bug-69-watch-open-after-close.md)
+- [Bug 70: the overlay example failed on its second run](bug-70-overlay-example-second-run.md)
+- [Bug 71: `options remove` reported `SAVED` in the C locale and removed nothing](bug-71-options-remove-locale.md)
+- [Bug 72: results had times that are not RFC 3339](bug-72-entry-point-year.md)
+- [Bug 73: samples included the caller, and an empty client list printed like a public record](bug-73-sample-and-empty-list.md)
+- [Bug 74: a delayed withdrawal retired a later delegation](bug-74-withdrawal-retires-later-delegation.md)
+- [Bug 75: at a rotation, a full floodfill refused renewals](bug-75-full-store-rotation.md)
+- [Bug 76: a restored router published older options over a confirmed change](bug-76-restored-options.md)
+- [Bug 77: a merge hid the smaller side's saves](bug-77-merge-hides-saves.md)
+- [Bug 78: after a change of `rotation_period`, live records were `NOT_FOUND`](bug-78-changed-rotation.md)
+- [Bug 79: the swap of a client had no margin](bug-79-client-swap-readmits.md)
+- [Bug 80: a records.db with a corrupt header or schema was not replaced](bug-80-header-corruption.md)
+- [Bug 81: one run of seed 682 refused an authorized client twice](bug-81-intermittent-not-authorized.md)
+- [Bug 82: publishes fail while a few relays reach no floodfill](bug-82-disconnected-last-relays.md)
+- [Bug 83: restarted, healthy floodfills drop queries if clocks differ within the skew](bug-83-restart-with-clock-offsets.md)
+- [Bug 90: Frequent updates keep a standby from taking over, and the service lapses](bug-90-standby-updates-prevent-takeover.md)
+- [Bug 91: A pipelined lookup misses the publish or withdrawal before it](bug-91-pipelined-lookup-overtakes-publish.md)
+- [Bug 92: At the limit on calls, `service list` and `options list` report empty lists and exit with 0](bug-92-empty-lists-at-call-limit.md)
+- [Bug 93: The removal of a client is `Rejected` as a widening while the preceding widening is in progress](bug-93-removal-rejected-after-widening.md)
+- [Bug 94: A `Rejected` call with a retired key cancels the current key's publish](bug-94-rejected-key-cancels-publish.md)
+- [Bug 95: An entry point with a null gateway hangs its call and ends the republishing](bug-95-null-gateway-hangs-publication.md)
+- [Bug 96: A watch that has reported an outage never reports that its client was removed](bug-96-watch-hides-rejection.md)
+- [Bug 97: Overlapping updates cause a lapse warning, although each is saved](bug-97-false-lapse-warning.md)
+- [Bug 98: `HEAD` of a watch blocks its connection, and HTTP/1.0 clients get chunked streams](bug-98-stream-framing.md)
+- [Bug 99: Near a delegation's end, `SAVED` lists an expired entry point that was not published](bug-99-saved-lists-expired-entry-point.md)
+- [Bug 100: After `service_lifetime` is shortened, every live service is `REJECTED` and cannot be published](bug-100-shortened-lifetime-rejects-services.md)
+- [Bug 101: Records of a previous network block catch-up](bug-101-previous-network-blocks-catch-up.md)
+- [Bug 102: One flipped bit in `state.db` loses a service, signs a wrong gateway or denies a live record](bug-102-state-bit-flip.md)
+- [Bug 103: A restarted host and a standby let a service lapse without a warning or an alert](bug-103-missing-lapse-warning.md)
+- [Bug 104: A cleanly stopped router cannot start on a full disk, and its services lapse](bug-104-no-start-on-full-disk.md)
+- [Bug 105: A founder that has run alone once keeps a majority of the founders from starting the network](bug-105-restarted-founder-blocks-founding.md)
+- [Bug 106: Deleting `identity.key` discards the stored restrictions, and a private service becomes public](bug-106-new-identity-drops-restrictions.md)
+- [Bug 120: an unsaved widening made a registered service lapse](bug-120-unsaved-widening-lapses-service.md)
+- [Bug 130: the largest answer of a proxy exceeded the limit of an attachment](bug-130-oversized-proxy-answer.md)
+- [Bug 131: one floodfill could make another scan its store without a limit](bug-131-unlimited-scans.md)
+- [Bug 132: peers chose how much memory a last relay's requests held](bug-132-relay-memory.md)
+- [Bug 133: a due publish kept paying a price that had been overtaken](bug-133-unseen-price.md)
+- [Bug 140: two sides that one floodfill bridged removed each other](bug-140-bridge-splits-table.md)
+- [Bug 141: a removed minority renewed its lease through a member that had removed it](bug-141-removed-minority-renews-lease.md)
+- [Bug 142: the removal of a lost third left a table of one](bug-142-loss-removal-leaves-one-member.md)
+- [Bug 143: readers missed saves after most of a small table had opted out](bug-143-joint-opt-out-stale-reads.md)
+- [Bug 144: an obsolete backup stopped a founder whose disk had been replaced](bug-144-obsolete-backup-stops-founder.md)
+- [Bug 145: the founders' backups undid a recovery](bug-145-recovery-undone-by-backup.md)
+- [Bug 146: opted-out floodfills that miss their removal keep serving the old table](bug-146-opt-outs-keep-old-table.md)
+- [Bug 150: A publication that starts at the limit on calls never publishes](bug-150-publication-at-call-limit.md)
+- [Bug 151: with a short timeout, a retired key replaced a working registration](bug-151-timeout-skips-validation.md)
+- [Bug 152: an update cancelled a standby's widening](bug-152-update-cancels-standby-widening.md)
+- [Bug 153: A pipelined request with `Expect: 100-continue` gets no answer](bug-153-continue-never-sent.md)
+- [Bug 154: Short-lived clients queue tasks without a bound](bug-154-client-churn-unbounded-backlog.md)
+- [Bug 160: After a downgrade, the next upgrade replaces confirmed options with older ones](bug-160-options-revert-after-downgrade.md)
+- [Bug 161: A flipped bit in the index of `state.db` revives a withdrawn service or makes a private one public](bug-161-index-bit-flip.md)
+- [Bug 162: `service list` shows an unwritten registration as `SAVED`](bug-162-list-saved-before-durable.md)
+- [Bug 163: A restored online backup can lose a registration without a report](bug-163-backup-between-count-and-row.md)
+- [Bug 164: No alert fires for a floodfill whose every commit takes over 10 s](bug-164-slow-floodfill-no-alert.md)
+- [Bug 165: A router is healthy while its disk stalls in the purge after a withdrawal](bug-165-stalled-purge-healthy.md)
+- [Bug 166: The first start after an upgrade fails on a full disk, and its services lapse](bug-166-upgrade-on-full-disk.md)
