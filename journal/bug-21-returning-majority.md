@@ -15,8 +15,8 @@ the 17 save records before the partition heals. It finds them in 1,920 of 1,920 
 A table can also shrink by many removals of under a third each. In a simulation, 15 of 20 floodfills that were removed in 4 stages restarted together behind a
 partition, and confirmed tables of 14 and 10 to each other.
 
-**Cause.** They are a majority of those tables, and a poll counted a voter toward that majority even if its roster no longer had the poller. In a table of over 16,
-one stage was enough, because it is most of a sample now and then.
+**Cause.** They are a majority of those tables, and a poll counted a voter toward that majority even if its roster no longer had the poller. By calculation,
+one stage can suffice in a table of over 16, because it is most of a sample now and then; a test with 19 of 60 did not show that.
 
 **Fix.** The first guess was that this needs signed rosters, since one witness of a newer roster looks like a liar. But a witness need not be believed: it is enough to count it as silent, which
 a liar can achieve anyway. A floodfill whose poll rests on stale votes needs a third of its table to list it, by an exact count (`QuorumProbe`). Only those that were removed with it do, and they are fewer.

@@ -95,7 +95,7 @@ class SplitTest {
                 .isEmpty();
     }
 
-    /** The second case crashes each stage before its regular save of the roster. The last has one stage, and depends on lucky samples. */
+    /** The second case crashes each stage before its regular save of the roster. */
     @ParameterizedTest
     @CsvSource({
         "20, 6 4 3 2 1, 60000",

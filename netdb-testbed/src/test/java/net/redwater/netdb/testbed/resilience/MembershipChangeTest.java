@@ -83,18 +83,25 @@ class MembershipChangeTest {
         SimulatedNetwork network = startNetwork(8);
         Map<ServiceIdentity, ServiceRecord> records = growAndPublish(network, 0);
         List<SimulatedRouter> leaving = network.getRouters().subList(0, 5);
-        SimulatedRouter reader = network.getRouter(9);
         SimulatedRouter publisher = network.getRouter(19);
         leaving.forEach(router -> router.getNode().getMembership().optOut());
         publisher.crash();
+        network.advanceTime(50_000);
+        // No later poll of the reader is answered, so it keeps the table of 8.
+        SimulatedRouter reader = network.getRouter(9);
+        IntStream.range(0, 8)
+                .forEach(index ->
+                        ignoredEndpoints.put(index, Set.of(reader.getContact().endpoint())));
         network.runUntil(
                 () -> network.getRouters().subList(5, 8).stream()
                         .allMatch(router ->
                                 router.getNode().getMembership().getTable().size() == 3),
                 100_000);
-        network.partitionRouters(Stream.concat(leaving.stream(), network.getRouters().subList(9, 14).stream())
-                .toList());
-        publisher.eraseDisk();
+        // The 3 catch up from the removed ones before they acknowledge anything.
+        network.advanceTime(1500);
+        List<SimulatedRouter> readers = network.getRouters().subList(9, 14);
+        network.partitionRouters(
+                Stream.concat(leaving.stream(), readers.stream()).toList());
         publisher.start();
 
         for (int index = 0; index < 6; index++) {
@@ -104,6 +111,7 @@ class MembershipChangeTest {
             }
         }
         network.removePartitions();
+        ignoredEndpoints.clear();
         assertRecovered(network, reader, 3, records);
     }
 
