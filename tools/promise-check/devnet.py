@@ -120,10 +120,14 @@ class Devnet:
     def start_routers(self) -> None:
         manifest = self._start_devnet()
         if self._options.rotates_keys:
+            entries = json.loads(manifest.read_text())["routers"]
             self.stop_routers()
-            for path in manifest.parent.glob("*/network.toml"):
+            for entry in entries:
+                path = Path(entry["data_dir"], "network.toml")
                 # Records of the first start are invalid under the new parameters.
                 RecordStore(path.parent).replace_databases(DATABASES, from_backup=False)
+                # Without the marker, the floodfills would wait for the lost records to expire.
+                path.with_name("first-start").write_text(entry["key"])
                 period = f"{FAST_ROTATION_SECONDS}s"
                 update_toml(
                     path,
