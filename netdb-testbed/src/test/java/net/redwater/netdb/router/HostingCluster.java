@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import static net.redwater.netdb.router.HostingHistory.ALL_READERS;
 import static net.redwater.netdb.router.HostingHistory.CLIENT_COUNT;
 import static net.redwater.netdb.router.HostingHistory.MASTER_KEY;
+import static net.redwater.netdb.router.HostingHistory.NEVER;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -59,13 +60,20 @@ final class HostingCluster implements NodeCustomizer {
     private final long originMillis;
     private int identityCount;
 
-    HostingCluster(long seed, NetworkParameters parameters, EpochSchedule epochSchedule, int maxRttMillis) {
+    HostingCluster(
+            long seed,
+            NetworkParameters parameters,
+            EpochSchedule epochSchedule,
+            int maxRttMillis,
+            int lossPercent,
+            long[] clockErrorMillis) {
         this.parameters = parameters;
         network = SimulatedNetwork.builder()
                 .seed(seed)
                 .floodfillCount(FLOODFILL_COUNT)
                 .relayCount(HOST_COUNT + 1)
                 .linkRttMillis(10, maxRttMillis)
+                .lossPercent(lossPercent)
                 .parameters(parameters)
                 .epochSchedule(epochSchedule)
                 .customizer(this)
@@ -77,7 +85,11 @@ final class HostingCluster implements NodeCustomizer {
         IntStream.range(0, HOST_COUNT).forEach(index -> hosts.add(new SimulatedServiceHost(this, index)));
         network.getRouters().subList(0, FLOODFILL_COUNT).forEach(SimulatedRouter::start);
         reader.start();
-        hosts.forEach(SimulatedServiceHost::startRouter);
+        for (int index = 0; index < HOST_COUNT; index++) {
+            getHostRouter(index).setClockOffsetMillis(clockErrorMillis[index]);
+            history.maxClockErrorMillis = Math.max(history.maxClockErrorMillis, Math.abs(clockErrorMillis[index]));
+            hosts.get(index).startRouter();
+        }
         network.runUntilHealthy();
     }
 
@@ -115,8 +127,8 @@ final class HostingCluster implements NodeCustomizer {
 
     ServiceRecord createRecord(Call call) {
         long lifetimeMillis = call.arguments.entryLifetimeMillis();
-        EntryPoint entryPoint = lifetimeMillis < 0
-                ? new EntryPoint(GATEWAY, call.id, originMillis)
+        EntryPoint entryPoint = call.arguments.entryExpiryMillis() != NEVER
+                ? new EntryPoint(GATEWAY, call.id, originMillis + call.arguments.entryExpiryMillis())
                 : new EntryPoint(GATEWAY, call.id, EntryPoint.RECORD_EXPIRY, lifetimeMillis);
         ServiceRecord record = new ServiceRecord(List.of(entryPoint), Map.of("call", Integer.toString(call.id)));
         return call.arguments.readers() == ALL_READERS

@@ -6,9 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +25,30 @@ final class HostingHistory {
     /** Key 0 is the master key, and the delegations follow in the order of their issue. */
     static final int MASTER_KEY = 0;
 
+    static final Failure KEY_RETIRED = new Failure.Rejected(RejectionReason.DELEGATION_SUPERSEDED.getDescription());
+    static final Failure READERS_WIDENED = new Failure.Rejected(RejectionReason.READERS_WIDENED.getDescription());
+    static final Failure ENTRY_POINTS_EXPIRED =
+            new Failure.Rejected(RejectionReason.ENTRY_POINTS_EXPIRED.getDescription());
+
     /** Starts the message of the rejection that stands for an unexpected exception. */
     static final String EXCEPTION_PREFIX = "exception: ";
+
+    /** How long the effect of a fault may outlast it, as by a floodfill's readmission or by tunnels that count as unreliable. */
+    private static final long FAULT_RECOVERY_MILLIS = 30_000;
 
     final List<Call> calls = new ArrayList<>();
     final List<Signature> signatures = new ArrayList<>();
     final List<Report> reports = new ArrayList<>();
     final List<Lookup> lookups = new ArrayList<>();
     final List<Listing> listings = new ArrayList<>();
+    final List<Fault> faults = new ArrayList<>();
     final List<Long> keyIssueMillis = new ArrayList<>(List.of(0L));
 
     /** From this time on, every fault has ended and every host has had the time to publish. */
     long settledMillis = NEVER;
+
+    /** Bounds the error of each host's system clock. */
+    long maxClockErrorMillis;
 
     private final List<Line> lines = new ArrayList<>();
     private long momentCount;
@@ -79,8 +93,20 @@ final class HostingHistory {
         }
     }
 
-    /** The arguments of a call. {@code entryLifetimeMillis} is 0 for none, and negative for an expired entry point. */
-    record Arguments(int key, int readers, boolean widens, boolean standby, long entryLifetimeMillis) {}
+    /** The arguments of a call. Its entry point has a lifetime unless that is 0, or an expiry unless that is {@link #NEVER}. */
+    record Arguments(
+            int key, int readers, boolean widens, boolean standby, long entryLifetimeMillis, long entryExpiryMillis) {
+        @Override
+        public String toString() {
+            return "with key " + key + ", readers " + readers + (widens ? ", widening" : "")
+                    + (standby ? ", as a standby" : "")
+                    + (entryLifetimeMillis == 0 ? "" : ", entry point for " + entryLifetimeMillis / 1000.0)
+                    + (entryExpiryMillis == NEVER ? "" : ", entry point until " + entryExpiryMillis / 1000.0);
+        }
+    }
+
+    /** A fault of one host, or of the floodfills if {@code host} is -1. */
+    record Fault(int host, long startMillis, long endMillis) {}
 
     /** A call of the Java API. Its record has {@code id} as its tunnel ID. */
     static final class Call {
@@ -102,6 +128,17 @@ final class HostingHistory {
             this.kind = kind;
             this.arguments = arguments;
             this.start = start;
+        }
+
+        /** A registration or a publication with an outdated list of readers stays, and is published once that list is current. */
+        boolean isRejected() {
+            return result instanceof Failure.Rejected
+                    && (isRejectedAtOnce() || !kind.isHosted() || !result.equals(READERS_WIDENED));
+        }
+
+        boolean isRejectedAtOnce() {
+            return result instanceof Failure.Rejected
+                    && Objects.requireNonNull(end).millis() == start.millis();
         }
 
         @Override
@@ -173,6 +210,14 @@ final class HostingHistory {
                 .filter(signature -> Arrays.equals(signature.record.getBytes(), record.getBytes()))
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("no host has signed the record " + record.getStamp()));
+    }
+
+    /** Returns whether a fault can have affected {@code host} from {@code startMillis} to {@code endMillis}. */
+    boolean hasFault(int host, long startMillis, long endMillis) {
+        return faults.stream()
+                .anyMatch(fault -> (fault.host == host || fault.host < 0)
+                        && fault.startMillis <= endMillis
+                        && startMillis <= fault.endMillis + FAULT_RECOVERY_MILLIS);
     }
 
     void addLine(long millis, String text) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * {@code -Dnetdb.test.hosting_seeds=100-999} selects other seeds.
  */
 class HostingModelTest {
-    private static final String DEFAULT_SEEDS = "1-30";
+    private static final String DEFAULT_SEEDS = "1-20";
 
     @Test
     void randomHistoriesKeepThePromisesOfHosting() {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.router;
 
+import static net.redwater.netdb.router.HostingHistory.KEY_RETIRED;
 import static net.redwater.netdb.router.HostingHistory.MASTER_KEY;
 import static net.redwater.netdb.router.HostingOrder.CALL_TIMEOUT_MILLIS;
 
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -30,14 +32,16 @@ import org.jspecify.annotations.Nullable;
 final class HostingOracle {
     private static final int SAVE_QUORUM = 4;
     private static final int CONFIRMED_QUORUM = 6;
-    private static final Failure KEY_RETIRED =
-            new Failure.Rejected(RejectionReason.DELEGATION_SUPERSEDED.getDescription());
-    private static final Failure READERS_WIDENED =
-            new Failure.Rejected(RejectionReason.READERS_WIDENED.getDescription());
+
+    /** The results of calls that are no rejections only because they have changed something, or may have. */
+    private static final Pattern INVALID_CHANGE_PATTERN =
+            Pattern.compile("cannot be (published|withdrawn)|issued after this withdrawal|unverified clock");
 
     enum Rule {
         /** Every call ends within 10 s, without an exception. */
         CALL_ENDS,
+        /** Without a fault, a call is neither BUSY nor UNAVAILABLE, unless another call has overtaken it. */
+        CALL_SUCCEEDS,
         /** A quorum holds the version that SAVED reports, and it is of that call or of a later one of the same key. */
         SAVED_IS_STORED,
         /** A lookup answers with a record that no earlier save has replaced. */
@@ -54,6 +58,8 @@ final class HostingOracle {
         REGISTRATION_IS_DURABLE,
         /** No record gains a reader without a call's permission. */
         READERS_DO_NOT_WIDEN,
+        /** A call is not rejected for its readers if the current record has them all. */
+        CURRENT_READERS_ARE_ACCEPTED,
         /** Once the faults have ended, a host that reports no rejection keeps the service live. */
         SERVICE_STAYS_LIVE
     }
@@ -180,7 +186,7 @@ final class HostingOracle {
         return streamCallsSince(call, moment)
                 .filter(later -> later.id > call.id && call.kind.isHosted())
                 .filter(later -> (later.kind.endsCallsOf(call.kind)
-                                && !isRejectedAtOnce(later)
+                                && !later.isRejectedAtOnce()
                                 // A publication stays open, so its earlier calls take their turns before the
                                 // withdrawal.
                                 && (later.kind != Kind.WITHDRAW_PUBLICATION
@@ -208,6 +214,9 @@ final class HostingOracle {
                 !isOverdue && !hasThrown,
                 deadlineMillis,
                 () -> call + " is late, or has thrown an exception");
+        if (end != null && !history.hasFault(end.host(), call.start.millis(), end.millis())) {
+            checkSuccess(call, end);
+        }
         if (end != null && call.result instanceof PublishResult.Saved saved) {
             Optional<Signature> stored = order.findSavedSignature(end, saved);
             checkRule(
@@ -223,6 +232,24 @@ final class HostingOracle {
                     () -> call + " is SAVED with " + stored
                             + ", which is neither its record nor a later one of its key");
         }
+    }
+
+    private void checkSuccess(Call call, Moment end) {
+        boolean isOvertaken = streamCallsSince(call, end)
+                .anyMatch(later -> later.id > call.id
+                        && (later.kind.endsCallsOf(call.kind)
+                                || later.arguments.key() != call.arguments.key()
+                                || later.arguments.standby()
+                                || call.arguments.standby()));
+        boolean isInvalid = call.result instanceof Failure failure
+                && INVALID_CHANGE_PATTERN.matcher(failure.message()).find();
+        checkRule(
+                Rule.CALL_SUCCEEDS,
+                isOvertaken
+                        || isInvalid
+                        || !(call.result instanceof Failure.Unavailable || call.result instanceof Failure.Busy),
+                end.millis(),
+                () -> call + " fails without a fault: " + call.result);
     }
 
     private void checkReport(Report report) {
@@ -270,7 +297,7 @@ final class HostingOracle {
                     description);
             checkRule(
                     Rule.REJECTED_CHANGES_NOTHING,
-                    !isRejected(call)
+                    !call.isRejected()
                             || lookup.startMillis()
                                     <= Objects.requireNonNull(call.end).millis(),
                     millis,
@@ -294,17 +321,29 @@ final class HostingOracle {
                     description);
         }
         if (lookup.startMillis() >= history.settledMillis) {
-            checkAvailability(lookup);
+            checkAvailability(lookup, candidates);
         }
     }
 
-    private void checkAvailability(Lookup lookup) {
+    private void checkAvailability(Lookup lookup, List<Signature> candidates) {
         Set<Integer> workingHosts = new TreeSet<>();
         history.listings.forEach(listing -> workingHosts.add(listing.moment().host()));
         history.listings.stream()
                 .filter(listing -> listing.moment().millis() >= history.settledMillis && !listing.isHosting())
                 .forEach(listing -> workingHosts.remove(listing.moment().host()));
         OperationResult.Status status = lookup.result().getStatus();
+        if (status == OperationResult.Status.NOT_FOUND
+                && !workingHosts.isEmpty()
+                && candidates.stream()
+                        .anyMatch(signature -> !workingHosts.contains(signature.moment.host())
+                                && signature.record.getHeader().getLifetimeMillis() < parameters.serviceLifetimeMillis()
+                                && signature.moment.millis()
+                                        > lookup.startMillis() - parameters.serviceLifetimeMillis())) {
+            // docs/services.md: all hosts need the same key file, and a primary replaces another host's record only at
+            // its next publish.
+            countExcuse("a host with an expiring key has superseded one with another key");
+            return;
+        }
         checkRule(
                 Rule.SERVICE_STAYS_LIVE,
                 status == OperationResult.Status.FOUND
@@ -321,7 +360,7 @@ final class HostingOracle {
         if (registered != null) {
             checkRule(
                     Rule.REJECTED_CHANGES_NOTHING,
-                    !isRejected(registered)
+                    !registered.isRejected()
                             || !Objects.requireNonNull(registered.end).precedes(moment),
                     moment.millis(),
                     () -> "the rejected " + registered + " is registered");
@@ -338,7 +377,7 @@ final class HostingOracle {
                     .ifPresent(call -> checkRule(
                             Rule.REGISTRATION_IS_DURABLE,
                             streamCallsSince(call, moment)
-                                    .anyMatch(later -> later.kind.endsCallsOf(Kind.REGISTER) && !isRejected(later)),
+                                    .anyMatch(later -> later.kind.endsCallsOf(Kind.REGISTER) && !later.isRejected()),
                             moment.millis(),
                             () -> "the registration of " + call + " is lost"));
         }
@@ -351,16 +390,5 @@ final class HostingOracle {
 
     private static boolean hasSucceeded(Call call, Moment moment) {
         return call.end != null && call.end.precedes(moment) && !(call.result instanceof Failure);
-    }
-
-    /** A registration or a publication with an outdated list of readers stays, and is published once that list is current. */
-    private static boolean isRejected(Call call) {
-        return call.result instanceof Failure.Rejected
-                && (isRejectedAtOnce(call) || !call.kind.isHosted() || !call.result.equals(READERS_WIDENED));
-    }
-
-    private static boolean isRejectedAtOnce(Call call) {
-        return call.result instanceof Failure.Rejected
-                && Objects.requireNonNull(call.end).millis() == call.start.millis();
     }
 }

@@ -29,7 +29,7 @@ final class HostingOrder {
     HostingOrder(HostingHistory history, NetworkParameters parameters) {
         this.history = history;
         skewMillis = parameters.maxClockSkewMillis();
-        dateErrorMillis = skewMillis / 30 + 500;
+        dateErrorMillis = skewMillis / 30 + 500 + history.maxClockErrorMillis;
         for (Report report : history.reports) {
             if (report.result() instanceof PublishResult.Saved saved) {
                 findSavedSignature(report.moment(), saved)

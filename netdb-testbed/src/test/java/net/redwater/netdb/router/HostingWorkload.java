@@ -2,9 +2,11 @@ package net.redwater.netdb.router;
 
 import static net.redwater.netdb.router.HostingHistory.ALL_READERS;
 import static net.redwater.netdb.router.HostingHistory.CLIENT_COUNT;
+import static net.redwater.netdb.router.HostingHistory.NEVER;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -61,8 +63,17 @@ final class HostingWorkload {
         EpochSchedule epochSchedule = drawBoolean(0.3)
                 ? new EpochSchedule.Periodic(3 * lifetimeMillis, 3 * lifetimeMillis)
                 : EpochSchedule.DEFAULT;
-        cluster = new HostingCluster(seed, parameters, epochSchedule, drawElement(List.of(20, 100, 300)));
-        cluster.history.addLine(0, parameters + ", " + epochSchedule);
+        int maxRttMillis = drawElement(List.of(20, 100, 300));
+        int lossPercent = drawElement(List.of(0, 0, 0, 2));
+        long clockErrorLimitMillis = drawBoolean(0.25) ? parameters.maxClockSkewMillis() / 4 : 0;
+        long[] clockErrorMillis = random.longs(
+                        HostingCluster.HOST_COUNT, -clockErrorLimitMillis, clockErrorLimitMillis + 1)
+                .toArray();
+        cluster = new HostingCluster(seed, parameters, epochSchedule, maxRttMillis, lossPercent, clockErrorMillis);
+        cluster.history.addLine(
+                0,
+                parameters + ", " + epochSchedule + ", round trips of up to " + maxRttMillis + " ms, " + lossPercent
+                        + "% loss, clock errors " + Arrays.toString(clockErrorMillis));
         hostCount = drawElement(List.of(1, 2, 2, 3, 3));
         usesLists = drawBoolean(0.5);
         usesEntryLifetimes = drawBoolean(0.2);
@@ -119,11 +130,13 @@ final class HostingWorkload {
         }
         addSteps(style == 3 ? 1 : 0.4, style == 3 ? 8 : 2, () -> submitCall(Kind.PUBLISH_ONCE));
         addSteps(0.5, 1, () -> submitCall(Kind.WITHDRAW_ONCE));
-        Kind burstKind = style == 2 ? Kind.UPDATE_PUBLICATION : style == 3 ? Kind.PUBLISH_ONCE : Kind.REGISTER;
+        Kind endKind = style == 2 ? Kind.CLOSE_PUBLICATION : style == 3 ? Kind.WITHDRAW_ONCE : Kind.UNREGISTER;
+        Kind publishKind = style == 2 ? Kind.UPDATE_PUBLICATION : style == 3 ? Kind.PUBLISH_ONCE : Kind.REGISTER;
+        addSteps(0.5, 2, () -> submitRace(publishKind, endKind));
         addSteps(0.5, 1, () -> {
             int maxIntervalMillis = drawElement(List.of(1, 50, 400));
             for (int count = random.nextInt(2, 12); count > 0; count--) {
-                submitCall(burstKind);
+                submitCall(publishKind);
                 cluster.network.advanceTime(random.nextInt(maxIntervalMillis));
             }
         });
@@ -137,7 +150,7 @@ final class HostingWorkload {
         addSteps(0.3, 1, () -> {
             SimulatedServiceHost host = getHost();
             host.crashRouter();
-            scheduleRecovery(host::startRouter);
+            scheduleRecovery(hostIndex, host::startRouter);
         });
         addSteps(0.4, 1, () -> {
             SimulatedServiceHost host = getHost();
@@ -145,10 +158,18 @@ final class HostingWorkload {
             host.addLine(fails ? "has a failing disk" : "has a slow disk");
             host.database.setFailing(fails);
             host.database.setCommitMillis(fails ? SimulatedStateDatabase.DEFAULT_COMMIT_MILLIS : 2000);
-            scheduleRecovery(() -> {
+            scheduleRecovery(hostIndex, () -> {
                 host.addLine("has a working disk");
                 host.database.setFailing(false);
                 host.database.setCommitMillis(SimulatedStateDatabase.DEFAULT_COMMIT_MILLIS);
+            });
+        });
+        addSteps(0.2, 1, () -> {
+            getHost().addLine("is cut off");
+            cluster.network.partitionRouters(List.of(cluster.getHostRouter(hostIndex)));
+            scheduleRecovery(hostIndex, () -> {
+                addLine("no host is cut off");
+                cluster.network.removePartitions();
             });
         });
         addSteps(0.3, 1, this::stopFloodfill);
@@ -156,7 +177,7 @@ final class HostingWorkload {
             random.ints(random.nextInt(1, 12), 0, HostingCluster.FLOODFILL_COUNT)
                     .forEach(cluster.failingDisks::set);
             addLine("the floodfills " + cluster.failingDisks + " have failing disks");
-            scheduleRecovery(() -> {
+            scheduleRecovery(-1, () -> {
                 addLine("all floodfills have working disks");
                 cluster.failingDisks.clear();
             });
@@ -213,9 +234,23 @@ final class HostingWorkload {
             widens = drawBoolean(0.5);
             intendedReaders = widens || (readers & ~intendedReaders) == 0 ? readers : intendedReaders;
         }
-        long entryLifetimeMillis =
-                drawBoolean(0.03) ? -1 : usesEntryLifetimes && drawBoolean(0.5) ? lifetimeMillis / 3 : 0;
-        host.submitCall(kind, new Arguments(key, readers, widens, standby, entryLifetimeMillis));
+        boolean hasExpiry = drawBoolean(usesEntryLifetimes ? 0.15 : 0.02);
+        long entryExpiryMillis =
+                hasExpiry ? cluster.getMillis() + drawElement(List.of(-5000L, 50L, 1000L, lifetimeMillis / 2)) : NEVER;
+        long entryLifetimeMillis = !hasExpiry && usesEntryLifetimes && drawBoolean(0.5) ? lifetimeMillis / 3 : 0;
+        host.submitCall(kind, new Arguments(key, readers, widens, standby, entryLifetimeMillis, entryExpiryMillis));
+    }
+
+    /** While one host's call is slow, it may be ended, and another call follows on any host. */
+    private void submitRace(Kind kind, Kind endKind) {
+        disturbRequests(List.of(drawElement(List.of(RequestType.LOOKUP, RequestType.STORE, RequestType.STORE))));
+        submitCall(kind);
+        advanceTime(random.nextLong(drawElement(List.of(1, 500, 4000))));
+        if (drawBoolean(0.5)) {
+            submitCall(endKind);
+        }
+        hostIndex = random.nextInt(hostCount);
+        submitCall(kind);
     }
 
     private void disturbRequests(List<RequestType> types) {
@@ -223,7 +258,7 @@ final class HostingWorkload {
         RequestFault fault = drawBoolean(0.5) ? RequestFault.DROP_REQUEST : drawElement(List.of(RequestFault.values()));
         host.addLine("has " + fault + " for " + types);
         types.forEach(type -> host.requestFaults.put(type, fault));
-        scheduleRecovery(() -> {
+        scheduleRecovery(hostIndex, () -> {
             host.addLine("has no fault for " + types);
             types.forEach(host.requestFaults::remove);
         });
@@ -236,17 +271,29 @@ final class HostingWorkload {
                 && floodfills.stream().filter(router -> !router.isActive()).count() < MAX_STOPPED_FLOODFILL_COUNT) {
             addLine("floodfill " + floodfill.getIndex() + " crashes");
             floodfill.crash();
-            scheduleRecovery(() -> {
+            scheduleRecovery(-1, () -> {
                 addLine("floodfill " + floodfill.getIndex() + " starts");
                 floodfill.start();
             });
         }
     }
 
-    /** Stops every host until about the time at which the network deletes the record. */
+    /** Stops all publishing until about the time at which the network deletes the record. A floodfill that is away keeps it. */
     private void lapseService() {
-        cluster.hosts.forEach(SimulatedServiceHost::crashRouter);
-        advanceTime(random.nextLong(lifetimeMillis, 2 * lifetimeMillis));
+        for (hostIndex = 0; hostIndex < hostCount; hostIndex++) {
+            if (drawBoolean(0.4)) {
+                getHost().crashRouter();
+            } else {
+                submitCall(Kind.UNREGISTER);
+                submitCall(Kind.CLOSE_PUBLICATION);
+            }
+        }
+        hostIndex = random.nextInt(hostCount);
+        advanceTime(lifetimeMillis);
+        if (drawBoolean(0.5)) {
+            stopFloodfill();
+        }
+        advanceTime(random.nextLong(lifetimeMillis));
         for (SimulatedServiceHost host : cluster.hosts) {
             if (!host.isRunning()) {
                 host.startRouter();
@@ -254,9 +301,13 @@ final class HostingWorkload {
         }
     }
 
-    private void scheduleRecovery(Runnable action) {
+    private void scheduleRecovery(int faultyHost, Runnable action) {
         long maxMillis = drawElement(List.of(2000L, 8000L, 8000L, 30_000L, 2 * lifetimeMillis));
-        recoveries.add(new Recovery(cluster.getMillis() + random.nextLong(maxMillis), action));
+        long startMillis = cluster.getMillis();
+        recoveries.add(new Recovery(startMillis + random.nextLong(maxMillis), () -> {
+            cluster.history.faults.add(new HostingHistory.Fault(faultyHost, startMillis, cluster.getMillis()));
+            action.run();
+        }));
     }
 
     /** Meanwhile, faults end, and the service is looked up and listed. */

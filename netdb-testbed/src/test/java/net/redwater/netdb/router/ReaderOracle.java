@@ -2,12 +2,15 @@ package net.redwater.netdb.router;
 
 import static net.redwater.netdb.router.HostingHistory.ALL_READERS;
 import static net.redwater.netdb.router.HostingHistory.NEVER;
+import static net.redwater.netdb.router.HostingHistory.READERS_WIDENED;
 import static net.redwater.netdb.router.HostingOrder.CALL_TIMEOUT_MILLIS;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -45,6 +48,91 @@ final class ReaderOracle {
         history.signatures.stream()
                 .sorted(Comparator.comparingLong(signature -> signature.moment.millis()))
                 .forEach(signature -> checkRecord(signature, effectMillis.get(signature)));
+        history.lookups.forEach(this::checkConcurrentRemovals);
+        history.calls.forEach(this::checkRejection);
+    }
+
+    /** A renewal cannot replace a concurrent removal of a reader. */
+    private void checkConcurrentRemovals(Lookup lookup) {
+        if (!(lookup.result() instanceof OperationResult.Found found)) {
+            return;
+        }
+        Signature signature = history.findSignature(found.record());
+        for (Signature removal : order.listSavedBefore(lookup.startMillis())) {
+            if (removal.call != null
+                    && removal.key == signature.key
+                    && (Objects.requireNonNull(signature.call).arguments.readers() & ~removal.call.arguments.readers())
+                            != 0
+                    && order.getSaveMillis(removal) >= signature.moment.millis()
+                    && isRenewal(signature)) {
+                oracle.checkRule(
+                        Rule.READERS_DO_NOT_WIDEN,
+                        false,
+                        lookup.endMillis(),
+                        () -> "the renewal " + signature + " has replaced the narrower " + removal);
+            }
+        }
+    }
+
+    /** Returns whether each record that the lookup of {@code signature} can have shown is live, and has its key and its readers. */
+    private boolean isRenewal(Signature signature) {
+        Call call = Objects.requireNonNull(signature.call);
+        long startMillis = signature.moment.millis() - CALL_TIMEOUT_MILLIS;
+        return !hasPermission(signature, call)
+                && !order.listSavedBefore(startMillis).isEmpty()
+                && order.listCandidates(startMillis, startMillis).stream()
+                        .allMatch(other -> other.key == signature.key
+                                && other.call != null
+                                && other.call.arguments.readers() == call.arguments.readers()
+                                && other.expiryMillis > signature.moment.millis())
+                && history.signatures.stream()
+                        .noneMatch(other -> other.moment.millis() >= startMillis
+                                && other.moment.millis() < signature.moment.millis()
+                                && (other.call == null
+                                        || (other.moment.host() == signature.moment.host()
+                                                ? other.call.arguments.readers() != call.arguments.readers()
+                                                : (other.call.arguments.readers() & ~call.arguments.readers()) != 0)));
+    }
+
+    /** A host also remembers whom its own unsaved records exclude. */
+    private void checkRejection(Call call) {
+        Moment end = call.end;
+        if (end == null
+                || !READERS_WIDENED.equals(call.result)
+                || call.isRejectedAtOnce()
+                || history.hasFault(end.host(), call.start.millis(), end.millis())) {
+            return;
+        }
+        List<Signature> known = new ArrayList<>(order.listCandidates(call.start.millis(), end.millis()));
+        boolean isLive = !order.listSavedBefore(call.start.millis()).isEmpty()
+                && known.stream()
+                        .allMatch(signature -> signature.call != null && signature.expiryMillis > end.millis());
+        long ownSaveMillis = order.listSavedBefore(call.start.millis()).stream()
+                .filter(signature -> signature.call != null && signature.moment.precedes(end))
+                .mapToLong(signature -> signature.moment.millis())
+                .max()
+                .orElse(0);
+        history.signatures.stream()
+                .filter(signature -> signature.moment.precedes(end)
+                        && signature.moment.millis() >= ownSaveMillis
+                        && order.getSaveMillis(signature) > call.start.millis())
+                .forEach(known::add);
+        // A standby's permission ends when it finds another host's live record.
+        boolean mayWiden = call.arguments.widens()
+                && history.calls.stream()
+                        .skip(call.id)
+                        .noneMatch(later -> later.start.precedes(end) && later.arguments.standby());
+        if (isLive) {
+            oracle.checkRule(
+                    Rule.CURRENT_READERS_ARE_ACCEPTED,
+                    !mayWiden
+                            && known.stream()
+                                    .anyMatch(signature -> signature.call == null
+                                            || (call.arguments.readers() & ~signature.call.arguments.readers()) != 0),
+                    end.millis(),
+                    () -> call + " is rejected for its readers, although it may widen them, or " + known
+                            + " have them all");
+        }
     }
 
     /** {@code effectMillis} is when it was first saved or found, if ever. */
@@ -110,13 +198,7 @@ final class ReaderOracle {
                         <= moment.millis())) {
             return Optional.of("the network has deleted another host's narrower record");
         }
-        boolean isRenewal = order.listSavedBefore(moment.millis() - CALL_TIMEOUT_MILLIS).stream()
-                .reduce((first, second) -> second)
-                .filter(last -> last.key == signature.key
-                        && last.call != null
-                        && last.call.arguments.readers() == signature.call.arguments.readers())
-                .isPresent();
-        return !isRenewal
+        return !isRenewal(signature)
                         && others.stream()
                                 .anyMatch(other -> order.getSaveMillis(other) >= moment.millis() - CALL_TIMEOUT_MILLIS
                                         && order.getSaveMillis(other) != NEVER)

@@ -1,8 +1,11 @@
 package net.redwater.netdb.router;
 
+import static net.redwater.netdb.router.HostingHistory.NEVER;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -116,7 +119,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
                 .orElse(null);
     }
 
-    void submitCall(Kind kind, Arguments arguments) {
+    Call submitCall(Kind kind, Arguments arguments) {
         Call call = new Call(history.calls.size(), kind, arguments, createMoment());
         history.calls.add(call);
         addLine(call + " " + kind + " " + arguments);
@@ -125,6 +128,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
             call.result = error == null ? result.orElse(null) : cluster.convertException(error);
             addLine(call + " ends: " + call.result);
         });
+        return call;
     }
 
     void recordListing() {
@@ -232,10 +236,10 @@ final class SimulatedServiceHost implements NodeCustomizer {
         private @Nullable Publication publication;
         private @Nullable Call firstPublicationCall;
 
-        /** Whether the publication has accepted a record since its last withdrawal. */
-        private boolean isPublishing;
+        private @Nullable PublishResult publicationResult;
 
-        private boolean isPublicationRejected;
+        /** The updates of the open publication since its last withdrawal. */
+        private final List<Call> publicationCalls = new ArrayList<>();
 
         HostProcess(RouterNode node, Environment current) {
             this.node = node;
@@ -263,9 +267,22 @@ final class SimulatedServiceHost implements NodeCustomizer {
         }
 
         boolean isHosting() {
-            return (isPublishing && !isPublicationRejected)
+            Call published = publicationCalls.stream()
+                    .filter(call -> !call.isRejected())
+                    .reduce((first, second) -> second)
+                    .orElse(null);
+            return (published != null && isHosting(published, publicationResult))
                     || registry.list().join().stream()
-                            .anyMatch(service -> !(service.lastResult().orElse(null) instanceof Failure.Rejected));
+                            .anyMatch(service -> isHosting(
+                                    cluster.findCall(service.record()),
+                                    service.lastResult().orElse(null)));
+        }
+
+        /** The expired entry point of a rejected update is no reason to stop publishing the record of {@code call}. */
+        private static boolean isHosting(Call call, @Nullable PublishResult lastResult) {
+            return call.arguments.entryExpiryMillis() == NEVER
+                    && (!(lastResult instanceof Failure.Rejected)
+                            || lastResult.equals(HostingHistory.ENTRY_POINTS_EXPIRED));
         }
 
         CompletableFuture<Optional<PublishResult>> startCall(Call call) {
@@ -292,14 +309,14 @@ final class SimulatedServiceHost implements NodeCustomizer {
                 case UPDATE_PUBLICATION ->
                     updatePublication(call, service, record, role, policy).thenApply(Optional::of);
                 case WITHDRAW_PUBLICATION -> {
-                    isPublishing = false;
+                    publicationCalls.clear();
                     yield Objects.requireNonNull(publication).withdraw().thenApply(Optional::of);
                 }
                 case CLOSE_PUBLICATION -> {
                     Objects.requireNonNull(publication).close();
                     publication = null;
                     firstPublicationCall = null;
-                    isPublishing = false;
+                    publicationCalls.clear();
                     yield CompletableFuture.completedFuture(Optional.empty());
                 }
             };
@@ -312,7 +329,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
                 PublicationObserver observer = new PublicationObserver() {
                     @Override
                     public void handleResult(PublishResult lastResult) {
-                        isPublicationRejected = lastResult instanceof Failure.Rejected;
+                        publicationResult = lastResult;
                     }
                 };
                 publication = new Publication(
@@ -328,7 +345,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
             } else {
                 result = publication.update(record, policy);
             }
-            isPublishing |= !result.isDone();
+            publicationCalls.add(call);
             return result;
         }
 
