@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `service withdraw` on a standby hid the primary's record until its next renewal. | The registry ignored the role. | It is `REJECTED` and changes nothing, unless the standby has saved a record since it last found another host's. |
+| `service withdraw` on a standby hid the primary's record until its next renewal. | The registry ignored the role. | It is `REJECTED` and changes nothing, unless the standby has saved a record, or been the primary, since it last found another host's. |
 | A standby that got a renewed key without `--standby` became a second primary. | An omitted role meant primary. | An update keeps the role. `--no-standby` and `"standby": false` promote. |
 | A registration with `@40s` ended after 40 s. | The command converted the duration once. | `EntryPoint` has a lifetime, which each publish resolves. The host republishes before a standby would take over. |
 

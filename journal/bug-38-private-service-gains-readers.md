@@ -8,7 +8,7 @@
 | A standby is down until a withdrawal | The same | The same. A withdrawal without a lookup confirms no client. |
 | A standby is down until a lapse | It took the absence of a record for the absence of a change. | A standby that remembers a restriction needs a retained record, or lookups less than a lifetime apart since one. |
 | A renewal overlaps a removal, or the first list | The removal's margin was 32 versions, which is 32 ms for a master key. | The margin covers two deadlines and two clock skews. A renewal has none, also after another host's record: padding tags show that the lists are equal. |
-| A new host publishes after a lapse | Nothing is left of the service. | None. |
+| A new host publishes after a lapse | Nothing was left of the service. | Floodfills keep the last record in the delegations' range ([bug 43](bug-43-retired-key-works-again.md)). A master key now signs restricted records there, at 2^48 plus its milliseconds. |
 
 Three related faults of `RestrictionMemory` were found by reading, and confirmed by tests:
 
@@ -21,14 +21,13 @@ Three related faults of `RestrictionMemory` were found by reading, and confirmed
 **Cost.** A withdrawal takes one more round trip, or up to 3 s if lookups fail; resuming a private service after such a one needs `--widen-readers`. A private
 service's withdrawal has a body, which earlier releases report as malformed. After an outage of all hosts of over 13 minutes, a private service's
 standby waits for its primary. Versions run up to 139 s ahead of the clock after a change of readers. A retired key can count a record's clients.
+A private service of a master key has versions from 2^48, and takes one of its replicas' 10,000 retirements, which they copy again about every 35 minutes (calculated).
 
 **Still open**, each with a test in `UnknownReadersTest` that is expected to fail:
 
-- *A new host after a lapse.* Its key, its disk and the replicas' answers are the same as at the first publish of a public service, so no rule can
-  refuse one and accept the other. Only floodfills that keep every service forever, or a mark in the key file, could. The first is unbounded. The second is an
-  option that existing keys lack.
-- *A primary that was down for the whole life of a narrower record.* The standby's rule would close it, but then every private service with one host would
-  stay down after an outage of 13 minutes. That was rejected without a trial.
+- *A host without the current list, once the last record is evicted or lost.* A new host's key, its disk and the replicas' answers are then the same as at the first publish of a
+  public service, so no rule can refuse one and accept the other. Only unbounded storage, or a mark in the key file that existing keys lack, could. For an outdated primary the standby's rule would do,
+  but then every private service with one host would stay down after an outage of 13 minutes.
 - *Two hosts remove different clients at once.* Both versions have the margin, and the later one wins.
 
 **Rejected on paper.** Signing every restricted record as the previous version plus 1 would act as a compare-and-swap, and close the last case. But of two

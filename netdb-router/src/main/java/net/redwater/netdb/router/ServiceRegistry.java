@@ -311,6 +311,8 @@ public final class ServiceRegistry {
                     store.delete(previous.service(), change.addWrite());
                 }
                 registration.lastCall = this;
+                registration.isActive =
+                        existing != null && (existing.isActive || existing.row.role() == HostRole.PRIMARY);
                 registration.publishRecord(
                         row,
                         policy,
@@ -383,7 +385,7 @@ public final class ServiceRegistry {
         private Optional<PublishResult> lastResult = Optional.empty();
         private long resultCount;
 
-        /** Whether this host has saved a record since it last found another host's. */
+        /** Whether this host has saved a record, or been the primary, since it last found another host's. */
         private boolean isActive;
 
         /** Whether the core's publisher has been given {@code row}. */

@@ -234,6 +234,18 @@ class ServiceRegistryTest {
     }
 
     @Test
+    void demotedPrimaryWithdrawsBeforeItsFirstSave() {
+        CompletableFuture<PublishResult> primaryResult = host.getServices().register(master, createRecord(1));
+        CompletableFuture<PublishResult> standbyResult =
+                host.getServices().register(master, createRecord(2), HostRole.STANDBY);
+
+        assertSaved(host.getServices().unregister(master.address()).join().orElseThrow());
+
+        assertThat(List.of(primaryResult.join(), standbyResult.join()))
+                .doesNotHaveAnyElementsOfTypes(Failure.Rejected.class);
+    }
+
+    @Test
     void updateKeepsTheRoleUnlessItNamesOne() {
         registerWaitingStandby();
         assertSaved(network.getFounders()

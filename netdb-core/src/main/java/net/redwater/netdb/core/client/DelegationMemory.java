@@ -41,7 +41,7 @@ final class DelegationMemory {
             return delegation.getMinVersion();
         }
         long version = record.getHeader().version();
-        return Delegation.isDelegatedVersion(version) ? version : 0;
+        return Delegation.isRetiringVersion(version) ? version : 0;
     }
 
     void loadEntry(Index index, byte[] value) {

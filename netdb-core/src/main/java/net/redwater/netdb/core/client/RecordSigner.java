@@ -124,7 +124,7 @@ final class RecordSigner {
     SignedRecord signRecord(byte[] body, boolean changesReaders) {
         long nowMillis = getPublishTimeMillis();
         long version = changesReaders
-                ? Math.max(getPreviousVersion(), getClockVersion(nowMillis + getMarginMillis()))
+                ? Math.max(getPreviousVersion(), getClockVersion(nowMillis + getMarginMillis(), true))
                         + MAX_CONDITIONAL_VERSION_COUNT
                         + 1
                 : Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis));
@@ -229,8 +229,18 @@ final class RecordSigner {
     }
 
     private long getClockVersion(long timeMillis) {
+        return getClockVersion(timeMillis, Delegation.isDelegatedVersion(getPreviousVersion()));
+    }
+
+    /** Floodfills keep a service's last record in the delegations' range beyond the retention, so a master key's restriction goes there. */
+    private long getClockVersion(long timeMillis, boolean isInDelegatedRange) {
         Delegation delegation = owner.delegation();
-        return delegation == null ? timeMillis : delegation.getClockVersion(timeMillis);
+        if (delegation != null) {
+            return delegation.getClockVersion(timeMillis);
+        }
+        return isInDelegatedRange && owner instanceof ServiceIdentity
+                ? Delegation.MIN_DELEGATED_VERSION + timeMillis
+                : timeMillis;
     }
 
     long getPublishTimeMillis() {

@@ -205,8 +205,7 @@ final class VersionMemory {
             long version = seen.stamp().version();
             long expiryMillis = getMaxExpiryMillis(seen, type);
             // A master key's version in the delegations' range raises the minimum version to itself.
-            boolean isDelegated =
-                    Delegation.isDelegatedVersion(version) && version > delegations.getMinVersion(slotKey);
+            boolean isDelegated = Delegation.isRetiringVersion(version) && version > delegations.getMinVersion(slotKey);
             return new VersionTerms(
                     version,
                     expiryMillis,
@@ -227,8 +226,7 @@ final class VersionMemory {
         /** Includes the highest version, whose row may be older than {@link DelegationMemory}. */
         private void retireDelegations(SignedRecord record, Storage.WriteCallback callback) {
             long seenVersion = getHighestVersion().stamp().version();
-            long seenMinVersion =
-                    Delegation.isDelegatedVersion(seenVersion) ? Delegation.getRangeStart(seenVersion) : 0;
+            long seenMinVersion = Delegation.isRetiringVersion(seenVersion) ? Delegation.getRangeStart(seenVersion) : 0;
             delegations.retireDelegations(
                     slotKey, Math.max(seenMinVersion, DelegationMemory.computeMinVersion(record)), callback);
         }

@@ -22,7 +22,8 @@ public record Delegation(
     /** Versions follow the clock through half of the range, which leaves the other half for more frequent publishes. */
     public static final long CLOCK_VERSION_COUNT = VERSION_COUNT / 2;
 
-    private static final long MIN_DELEGATED_VERSION = 1L << 48;
+    /** The start of the delegations' range. Until twice that, it holds only the versions of restricted records of master keys. */
+    public static final long MIN_DELEGATED_VERSION = 1L << 48;
 
     private static final long MAX_SECONDS = (1L << Integer.SIZE) - 1;
 
@@ -77,6 +78,11 @@ public record Delegation(
     /** Returns whether {@code version} is above every version that counts milliseconds, as those of delegations since 1975 are. */
     public static boolean isDelegatedVersion(long version) {
         return version >= MIN_DELEGATED_VERSION;
+    }
+
+    /** Returns whether {@code version} is high enough to retire a delegation that was issued since 1979. */
+    public static boolean isRetiringVersion(long version) {
+        return version >= 2 * MIN_DELEGATED_VERSION;
     }
 
     /** Returns the first version of the delegation whose range contains {@code version}. */

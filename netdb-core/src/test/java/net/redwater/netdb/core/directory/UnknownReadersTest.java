@@ -11,6 +11,7 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -161,7 +162,6 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "38", failure = EXCLUDED_CLIENT)
     void newHostDoesNotMakeALapsedServicePublic() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
         endService(false);
@@ -172,13 +172,42 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "38", failure = EXCLUDED_CLIENT)
     void primaryThatWasDownUntilALapseDoesNotUndoARemoval() {
         assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0, 1)));
         assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
         endService(false);
 
         otherHost.hostService(createRestrictedBody(99, 0, 1), HostRole.PRIMARY);
+
+        assertThat(findTunnelIdAs(1)).as(EXCLUDED_CLIENT).isEqualTo(NO_TUNNEL);
+    }
+
+    @Test
+    void serviceThatWasMadePublicRestrictsNoHostAfterALapse() {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+        assertSaved(host.publishOnce(createBody(2), ReaderPolicy.WIDEN));
+        endService(false);
+
+        assertSaved(otherHost.publishOnce(createBody(99)));
+
+        assertThat(findTunnelIdAs(1)).isEqualTo(99);
+    }
+
+    @Test
+    @KnownIssue(bug = "38", failure = EXCLUDED_CLIENT)
+    void newHostDoesNotMakeAServicePublicWhoseLastRecordIsLost() {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+        endService(false);
+        for (DirectoryFixture.Router replica : fixture.floodfills.values()) {
+            replica.host
+                    .getStorage()
+                    .getDurableEntries(Storage.Table.RETIREMENTS)
+                    .clear();
+            replica.restart();
+        }
+        fixture.advanceTime(60_000);
+
+        otherHost.publishOnce(createBody(99));
 
         assertThat(findTunnelIdAs(1)).as(EXCLUDED_CLIENT).isEqualTo(NO_TUNNEL);
     }
