@@ -405,7 +405,9 @@ public final class ServiceRegistry {
                         }
                     })
                     .accept(result);
-            isActive = result instanceof Failure ? isActive : result instanceof PublishResult.Saved;
+            // An outdated list is reported in place of the other host's record that shows it.
+            isActive = result instanceof PublishResult.Saved
+                    || (isActive && result instanceof Failure && !result.equals(READERS_WIDENED));
             if (row.pendingWidening().isPresent()
                     && isRowHosted
                     && registrations.get(row.service().address()) == this

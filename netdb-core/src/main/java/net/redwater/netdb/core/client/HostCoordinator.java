@@ -313,7 +313,9 @@ final class HostCoordinator implements PublicationListener {
         SignedRecord shownRecord = version.record();
         boolean areReadersKnown = nowMillis < readersKnownUntilMillis
                 || !readers.isRestricted()
+                // An empty withdrawal says nothing about the readers.
                 || (shownRecord != null
+                        && shownRecord.getBody().length > 0
                         && context.network().parameters().isRetained(shownRecord.getHeader(), nowMillis));
         if (areReadersKnown) {
             readersKnownUntilMillis = nowMillis + lifetimeMillis;

@@ -13,10 +13,8 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
-import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
-import net.redwater.netdb.core.record.WithdrawalCodec;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -227,13 +225,12 @@ final class Publish implements PublishOperation.Draft {
     @Override
     public SignedRecord signRecord() {
         if (body != null) {
-            return recordSignature(signer.signRecord(encodedBody, mayRemoveReaders()));
+            // Without a lookup, a widening must still replace the restriction that floodfills may keep as a retirement.
+            boolean changesReaders = mayRemoveReaders() || (lookupFailed && policy == ReaderPolicy.WIDEN);
+            return recordSignature(signer.signRecord(encodedBody, changesReaders));
         }
-        if (parts.owner() instanceof ServiceIdentity service) {
-            encodedBody = WithdrawalCodec.encode(
-                    context.environment(),
-                    service.address(),
-                    getHost().readers().listRestrictions(lookupFailed));
+        if (host != null) {
+            encodedBody = host.readers().encodeWithdrawal(context.environment(), lookupFailed);
         }
         return recordSignature(signer.signWithdrawal(encodedBody, arrivalMillis));
     }

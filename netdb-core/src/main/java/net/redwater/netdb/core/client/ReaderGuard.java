@@ -11,6 +11,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.record.WithdrawalCodec;
+import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -62,15 +63,18 @@ final class ReaderGuard {
         return restrictions.anyMatch(restriction -> restriction.isWidenedBy(crypto, service, clients));
     }
 
-    /** Returns the restrictions for a withdrawal. Without a lookup, it may hide the removal of any remembered reader. */
-    List<ReaderRestriction> listRestrictions(boolean isLookupMissing) {
+    /** Returns the body of a withdrawal. Without a lookup, it may hide the removal of any reader. */
+    byte[] encodeWithdrawal(Environment environment, boolean isLookupMissing) {
         Entry entry = memory.findEntry(service.address());
         if (entry == null) {
-            return List.of();
+            return isLookupMissing ? WithdrawalCodec.encode(environment, service.address(), List.of()) : new byte[0];
         }
-        return isLookupMissing
-                ? List.of(ReaderRestriction.UNKNOWN)
-                : entry.streamRestrictions().toList();
+        return WithdrawalCodec.encode(
+                environment,
+                service.address(),
+                isLookupMissing
+                        ? List.of(ReaderRestriction.UNKNOWN)
+                        : entry.streamRestrictions().toList());
     }
 
     /** States that this router signed {@code stamp} for {@code clients}, which an envelope without host tags cannot show. */
@@ -155,8 +159,11 @@ final class ReaderGuard {
 
     private void handleWithdrawal(SignedRecord withdrawal, @Nullable Entry entry) {
         List<ReaderRestriction> restrictions = WithdrawalCodec.decode(crypto, service.address(), withdrawal);
-        if (restrictions.isEmpty() && entry != null && memory.isNewer(withdrawal, entry)) {
-            // Its signer did not know of a restriction, so it may hide the removal of any reader.
+        if (restrictions.isEmpty()
+                && withdrawal.getBody().length > 0
+                && entry != null
+                && memory.isNewer(withdrawal, entry)) {
+            // Its signer had no lookup, so it may hide the removal of any reader.
             restrictions = List.of(ReaderRestriction.UNKNOWN);
         }
         if (!restrictions.isEmpty() && (entry == null || !entry.isRetired(withdrawal))) {

@@ -107,14 +107,32 @@ final class RecordProbe {
 
     Cancellable findNewestVersion(Consumer<Version> callback, Consumer<OperationResult> failureCallback) {
         long previousReadCount = readCount;
+        long startMillis = context.getMonotonicMillis();
         return client.lookup(target, result -> {
-            Version version = toVersion(result, readCount > previousReadCount ? lastReadRecord : null);
+            SignedRecord readRecord = readCount > previousReadCount ? lastReadRecord : null;
+            Version version = readRecord != null && isAbsenceWithheld(result, readRecord, startMillis)
+                    ? new Version(readRecord.getStamp(), 0, 0, readRecord)
+                    : toVersion(result, readRecord);
             if (version == null) {
                 failureCallback.accept(result);
             } else {
                 callback.accept(version);
             }
         });
+    }
+
+    /**
+     * A lookup that fails long before its timeout has read the replicas, and only the disk or a disputed time withheld its result. If
+     * they hold just a retirement, the host may resume as if they held nothing.
+     */
+    private boolean isAbsenceWithheld(OperationResult result, SignedRecord readRecord, long startMillis) {
+        return result instanceof OperationResult.Unavailable
+                && context.getMonotonicMillis() - startMillis < AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2
+                && !context.network()
+                        .parameters()
+                        .isRetained(
+                                readRecord.getHeader(),
+                                context.environment().clock().getWallTimeMillis());
     }
 
     /** {@code body} is null if this host cannot read it. */

@@ -19,11 +19,8 @@ public final class WithdrawalCodec {
 
     private WithdrawalCodec() {}
 
-    /** Returns an empty body if {@code restrictions} is empty. */
+    /** A body with no restriction states that the signer has neither looked the record up nor remembers one. */
     public static byte[] encode(Environment environment, ServiceAddress address, List<ReaderRestriction> restrictions) {
-        if (restrictions.isEmpty()) {
-            return new byte[0];
-        }
         Map<String, ReaderRestriction> restrictionsByKey = new TreeMap<>();
         for (ReaderRestriction restriction : restrictions) {
             restrictionsByKey.merge(

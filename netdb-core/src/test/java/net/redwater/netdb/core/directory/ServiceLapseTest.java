@@ -64,6 +64,19 @@ class ServiceLapseTest extends HostingTestBase {
         assertThat(host.publisher.hasLapsed()).isFalse();
     }
 
+    @ParameterizedTest
+    @EnumSource(HostRole.class)
+    void hostWhoseDiskFailsResumesAfterALapse(HostRole role) {
+        Host delegatedHost = new Host(delegateKey());
+        assertSaved(delegatedHost.publishOnce(createBody(1)));
+        delegatedHost.router.host.getStorage().setFailing(true);
+        fixture.advanceTime(2 * RETENTION_MILLIS);
+
+        delegatedHost.hostService(createBody(2), role);
+
+        assertThat(findTunnelId()).isEqualTo(2);
+    }
+
     @Test
     void unsavedVersionOfAnEarlierProcessDoesNotHideALapse() {
         host.dropRequests(RequestType.STORE);

@@ -123,6 +123,34 @@ class UnknownReadersTest extends HostingTestBase {
         assertThat(otherHost.publishOnce(createRestrictedBody(99, 0, 1))).isEqualTo(WIDENED);
     }
 
+    @ParameterizedTest(name = "the last record is lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void withdrawalAfterALapseDoesNotBlockTheUnchangedList(boolean isRecordLost) {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+        if (isRecordLost) {
+            loseLastRecord();
+        } else {
+            endService(false);
+        }
+        assertSaved(otherHost.withdrawOnce());
+
+        assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
+    }
+
+    @Test
+    void serviceThatWasMadePublicWithoutALookupRestrictsNoHostAfterALapse() {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+        endService(false);
+        otherHost.dropRequests(RequestType.LOOKUP);
+        assertSaved(otherHost.publishOnce(createBody(2), ReaderPolicy.WIDEN));
+        otherHost.deliverAllRequests();
+        endService(false);
+
+        assertThat(otherHost.publishOnce(createBody(3)))
+                .as("publish after the second lapse")
+                .isInstanceOf(OperationResult.Saved.class);
+    }
+
     @Test
     void withdrawalOfAPublicServiceRestrictsNoHost() {
         assertSaved(host.publishOnce(createBody(1)));
@@ -197,15 +225,7 @@ class UnknownReadersTest extends HostingTestBase {
     @KnownIssue(bug = "38", failure = EXCLUDED_CLIENT)
     void newHostDoesNotMakeAServicePublicWhoseLastRecordIsLost() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
-        endService(false);
-        for (DirectoryFixture.Router replica : fixture.floodfills.values()) {
-            replica.host
-                    .getStorage()
-                    .getDurableEntries(Storage.Table.RETIREMENTS)
-                    .clear();
-            replica.restart();
-        }
-        fixture.advanceTime(60_000);
+        loseLastRecord();
 
         otherHost.publishOnce(createBody(99));
 
@@ -225,6 +245,18 @@ class UnknownReadersTest extends HostingTestBase {
         assertThat(findTunnelIdAs(1)).as(EXCLUDED_CLIENT).isEqualTo(NO_TUNNEL);
         assertSaved(firstHost.results.get(0));
         assertThat(secondHost.results).containsExactly(WIDENED);
+    }
+
+    private void loseLastRecord() {
+        endService(false);
+        for (DirectoryFixture.Router replica : fixture.floodfills.values()) {
+            replica.host
+                    .getStorage()
+                    .getDurableEntries(Storage.Table.RETIREMENTS)
+                    .clear();
+            replica.restart();
+        }
+        fixture.advanceTime(60_000);
     }
 
     private void endService(boolean isWithdrawn) {
