@@ -18,4 +18,7 @@ Leaving a pulled replica out on all tunnels, as the tester suggested, was not bu
 
 **Test.** `InvalidAttachmentTest`; 4 of its 7 cases fail without the fix. The hostile mode `invalid_attachment` has the behavior.
 
+On real processes the script passed 3 of 3 runs of each variant, but on that loaded machine `0f8ccf8b` also passed its 3 runs. With the honest replicas 100 ms away instead of 30, `0f8ccf8b` failed 20 of 20 lookups
+in both variants, and the fix none, with a median of 0.33 s against 0.12 s without liars.
+
 **Cost.** One flag in the response, which earlier routers reject as malformed. A retry under congestion may fetch up to 4 copies instead of 1, one per pull that has failed.

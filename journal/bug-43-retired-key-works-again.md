@@ -23,7 +23,7 @@ The first version also refused a master key's millisecond versions below the ret
 replicas forget, and now erases their disks to test the clients' memory.
 
 **Cost.** A new request type, and a new table in `records.db` of at most 10,000 records. One more write per delegation and replica. Each holder sends about 10 offers a day per retirement (calculated), also for a running delegated service. A lookup of a
-withdrawn or lapsed delegated service fetches its last record. Floodfills keep that encrypted record without a time limit, so its list of readers also binds a host that publishes after a lapse.
+withdrawn or lapsed delegated service fetches its last record, and fails if the reader cannot save that version. Floodfills keep that encrypted record without a time limit, so its list of readers also binds a host that publishes after a lapse.
 
 **What remains.** Retirements are free to create, so no bounded store can keep all of them. Later ones cannot evict one for 30 days, the default validity of a delegation. But 10,000 earlier ones near its routing key
 keep it out, and a hostile floodfill can backdate those. A retirement is also lost with all its holders' disks. Clients that have seen it are not affected.

@@ -82,6 +82,14 @@ class FaultInjector:
                     router.store.replace_databases(databases, from_backup=disk == "old")
             self._start_processes(routers)
 
+    def delete_retirements(self, indexes: list[int]) -> None:
+        """Restarts floodfills together, with their records but no retirement."""
+        with self._record_faults("kill_kept", indexes) as routers:
+            self._stop_processes(routers)
+            for router in routers:
+                router.store.delete_retirements()
+            self._start_processes(routers)
+
     def install_fake_clocks(self, indexes: list[int]) -> None:
         for index in indexes:
             self.devnet.routers[index].set_clock_offset(0)

@@ -4,6 +4,7 @@ import time
 from contextlib import ExitStack
 from random import Random
 
+from api_client import Service
 from faults import FaultInjector
 from history import Placement
 from record_store import RECORD_DATABASE
@@ -15,6 +16,8 @@ OWNER, MASTER, THIEF = range(3)
 CLOCK_SKEW_SECONDS = 63
 # A service's lifetime plus twice the skew, in the networks that rotate during a run.
 RETENTION_SECONDS = 110
+# Replicas delete a record up to 30 s after its retention, and clients up to 60 s.
+SWEEP_SECONDS = 60
 THIEF_PUBLISH_COUNT = 4
 
 
@@ -57,16 +60,27 @@ def run_stolen_keys(injector: FaultInjector, random: Random) -> None:
     for is_published in (True, False):
         publish_after_withdrawal(injector, is_published)
     time.sleep(max(0, expiry_time - time.monotonic()))
-    # Replicas and clients delete expired versions periodically, hence several attempts.
-    # Each uses a new router, because one that was shown the newer delegation refuses.
+    time.sleep(SWEEP_SECONDS)
+    if publish_on_each_host(target, stolen, injector.hosts[:2]):
+        raise RuntimeError("expected no save of the stolen key after the retention")
+    injector.delete_retirements(target.placement.ranking)
+    if not publish_on_each_host(target, stolen, injector.hosts[2:]):
+        raise RuntimeError("expected a save of the stolen key, to test the readers")
+
+
+def publish_on_each_host(
+    target: TargetService, stolen: Service, hosts: list[int]
+) -> bool:
+    """Returns whether any publish was saved.
+
+    Each host is used once, because one that was shown the newer delegation refuses.
+    """
     is_saved = False
-    for host in injector.hosts:
-        time.sleep(15)
+    for host in hosts:
         is_saved |= target.publish_with_retired_key(stolen, host)
         with target.run_readers():
-            time.sleep(5)
-    if not is_saved:
-        raise RuntimeError("expected a save of the stolen key, to test the readers")
+            time.sleep(10)
+    return is_saved
 
 
 def publish_after_withdrawal(injector: FaultInjector, is_published: bool) -> None:

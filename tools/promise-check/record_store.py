@@ -50,6 +50,12 @@ class RecordStore:
             edited_records = editor(list(records.values()))
             database.executemany(UPDATE_RECORD, zip(edited_records, records))
 
+    def delete_retirements(self) -> None:
+        """The router must be stopped."""
+        path = self._directory / RECORD_DATABASE
+        with self._lock, closing(sqlite3.connect(path)) as database, database:
+            database.execute("DELETE FROM entries WHERE table_name = 'RETIREMENTS'")
+
     def create_backup(self) -> None:
         for name in DATABASES:
             backup_path = self._directory / f"{name}.backup"
