@@ -1,0 +1,34 @@
+package net.redwater.netdb.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.router.monitoring.OperationMetrics;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(300)
+class LookupTimeoutHealthTest {
+    /** The loop runs no task, so each lookup ends at its timeout. The windows of 10 s use the system's clock. */
+    @Test
+    @KnownIssue(bug = "173", failure = "problems after 3 windows")
+    void lookupsThatKeepReachingALongTimeoutAreAProblem() throws InterruptedException {
+        CallDispatcher dispatcher = new CallDispatcher(task -> {});
+        OperationMetrics metrics = new OperationMetrics();
+        Client client = Client.open(dispatcher, metrics, () -> null, starter -> null, () -> {});
+        try {
+            for (int index = 0; index < 4; index++) {
+                assertThat(client.lookup(new RecordKey(1, 2, 3, 4), CallTimeout.of(Duration.ofSeconds(5)))
+                                .join())
+                        .isInstanceOf(Failure.Unavailable.class);
+                Thread.sleep(5100);
+            }
+
+            assertThat(metrics.findProblems()).as("problems after 3 windows").isNotEmpty();
+        } finally {
+            dispatcher.close();
+        }
+    }
+}
