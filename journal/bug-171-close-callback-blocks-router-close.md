@@ -11,4 +11,6 @@ With a callback that does not block, it returned and closed all of them.
 
 **Cause.** `CallDispatcher.close` runs `Client.close` itself, and `Watch.close` completes the future on its caller's thread. `Client.close` does the same to its caller.
 
+**Fix.** A closing router closes each watch on a callback thread, so its close future may complete just after `Router.close` returns.
+
 **Test.** `WatchCloseCallbackTest`.

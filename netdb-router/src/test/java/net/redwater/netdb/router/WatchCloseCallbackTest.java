@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WatchCloseCallbackTest {
     @Test
-    @KnownIssue(bug = "171", failure = "thread of the close callback")
     void closeCallbackDoesNotRunOnTheThreadThatClosesTheRouter() {
         CallDispatcher dispatcher = new CallDispatcher(task -> {});
         Client client = Client.open(dispatcher, new OperationMetrics(), () -> null, starter -> null, () -> {});
