@@ -18,3 +18,7 @@ peer that is no recent destination clears it. The next test follows after 10 min
 A passed ENDPOINT_CHECK does not clear it either.
 
 **Test.** `ReachabilityRecoveryTest`.
+
+**Fix.** A router that is configured as public repeats a failed dial-back every minute, and only the latest rounds count.
+
+**Cost.** 3 orders a minute while it fails.

@@ -14,3 +14,7 @@ look the record up once, and make no further call, as behind a load balancer tha
 window changes nothing, and neither does the router's reconnection.
 
 **Test.** `CallFailureRecoveryTest`.
+
+**Fix.** The report ends 10 s after the last failure if a call has succeeded since, and otherwise after 45 s.
+
+**Cost.** Rare calls that alternate between failure and success are not reported.

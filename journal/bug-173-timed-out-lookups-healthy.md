@@ -14,3 +14,7 @@ An overload makes calls wait until their deadline, so any timeout below 10 s hid
 and publishes that `DurabilityGate` fails, are not counted either.
 
 **Test.** `LookupTimeoutHealthTest`.
+
+**Fix.** A lookup that reaches a timeout of 2 s or more counts as a failure. Calls that the dispatcher refuses are still not counted.
+
+**Cost.** None.

@@ -24,7 +24,7 @@ Both scripts now show one table of 12 and no `NOT_FOUND`.
 
 **Cost.** A new message, up to one request a second per floodfill in a network that has grown, and up to 16 rows of 6 KB in `state.db`. Founders that are erased together wait 5 s.
 If a fourth is down, 3 have a table after 8 to 10 s instead of under 2, and relays that much later. `ErasedFloodfillsTest` therefore counts its 15 s from the
-table: from the restart, 5 to 10 of 30 seeds failed, and now none does.
+table: from the restart, 5 to 10 of 30 seeds failed, and now none does. That relaxes the test from 15 s to at most 26 s after the restart.
 
 ## Behind a partition
 

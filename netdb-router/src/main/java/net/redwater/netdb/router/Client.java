@@ -1,5 +1,6 @@
 package net.redwater.netdb.router;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** A client identity. It has its own tunnels and version memory, so its lookups cannot be linked to another's. */
 public final class Client implements AutoCloseable {
     static final int MAX_WATCH_COUNT = 1024;
+
+    /** A healthy network can miss a shorter timeout, so that does not count toward the router's health. */
+    private static final Duration MIN_REPORTED_TIMEOUT = Duration.ofSeconds(2);
 
     private final CallDispatcher dispatcher;
     private final OperationMetrics metrics;
@@ -96,7 +100,11 @@ public final class Client implements AutoCloseable {
                 () -> {
                     // The core reports no result for a cancelled lookup.
                     Failure failure = timeout.createLookupFailure();
-                    recorder.accept(new OperationResult.Unavailable(failure.message()));
+                    OperationResult result = new OperationResult.Unavailable(failure.message());
+                    recorder.accept(result);
+                    if (timeout.getDuration().compareTo(MIN_REPORTED_TIMEOUT) >= 0) {
+                        metrics.recordLookupHealth(result);
+                    }
                     return failure;
                 });
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Timeout;
 class LookupTimeoutHealthTest {
     /** The loop runs no task, so each lookup ends at its timeout. The windows of 10 s use the system's clock. */
     @Test
-    @KnownIssue(bug = "173", failure = "problems after 3 windows")
     void lookupsThatKeepReachingALongTimeoutAreAProblem() throws InterruptedException {
         CallDispatcher dispatcher = new CallDispatcher(task -> {});
         OperationMetrics metrics = new OperationMetrics();

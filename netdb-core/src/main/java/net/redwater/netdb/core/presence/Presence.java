@@ -80,6 +80,9 @@ public final class Presence implements RelaySource {
                 settings.floodfillMode(), settings.bandwidthBytesPerSecond(), parameters.maxClockSkewMillis());
         sampler = new RelaySampler(context);
         monitor = new ReachabilityMonitor(context, recentDestinations, this::isDialBackUseful, this::updateRole);
+        if (settings.reachability() == Reachability.PUBLIC) {
+            monitor.enableRetesting();
+        }
         endpointMonitor = new EndpointMonitor(context, routingKeySupplier, this::findUnlistedEndpoint);
         createdAtMillis = environment.clock().getMonotonicMillis();
     }

@@ -48,7 +48,7 @@ final class ReachabilityMonitor {
     private long dialBackAtMillis = Long.MIN_VALUE;
     private int failureCount;
     private boolean tested;
-    private boolean failingRepeatedly;
+    private boolean retestingFailures;
 
     /** {@code listener} runs after each round in which most observers answered. */
     ReachabilityMonitor(
@@ -95,9 +95,14 @@ final class ReachabilityMonitor {
         return tested;
     }
 
-    /** Returns whether the external endpoint has failed several tests in a row, and passed none since. */
+    /** Repeats a failed test in every round, for a router whose operator expects it to pass. */
+    void enableRetesting() {
+        retestingFailures = true;
+    }
+
+    /** Returns whether the latest rounds have failed their tests. It lasts only with {@link #enableRetesting}. */
     boolean isFailingRepeatedly() {
-        return failingRepeatedly;
+        return failureCount >= DEMOTION_FAILURE_COUNT;
     }
 
     void handleDialBack(IncomingRequest request) {
@@ -182,6 +187,9 @@ final class ReachabilityMonitor {
     private void finishRound(@Nullable Endpoint endpoint, DialBackCheck.Outcome outcome) {
         boolean failed = outcome == DialBackCheck.Outcome.NOT_RECEIVED;
         failureCount = failed ? failureCount + 1 : 0;
+        if (failed && retestingFailures) {
+            dialBackAtMillis = Long.MIN_VALUE;
+        }
         if (failed && failureCount < DEMOTION_FAILURE_COUNT) {
             // Loss or hostile floodfills can fail one test, so the next round repeats it.
             dialBackAtMillis = Long.MIN_VALUE;
@@ -198,8 +206,6 @@ final class ReachabilityMonitor {
                 Objects.equals(endpoint, known.endpoint()) ? known.reachability() : Reachability.UNKNOWN;
         };
         result = new ReachabilityResult(reachability, endpoint);
-        failingRepeatedly = reachability == Reachability.FIREWALLED
-                && (failingRepeatedly || failureCount >= DEMOTION_FAILURE_COUNT);
         if (!result.equals(known)) {
             result.save(context.environment().storage());
         }

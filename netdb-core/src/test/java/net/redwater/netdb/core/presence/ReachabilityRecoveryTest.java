@@ -6,12 +6,10 @@ import java.util.HashSet;
 import java.util.Set;
 import net.redwater.netdb.core.presence.NatNetwork.NatRouter;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class ReachabilityRecoveryTest {
     @Test
-    @KnownIssue(bug = "170", failure = "problems after the partition")
     void publicRelayIsHealthyAfterAPartitionFromTheOtherRelays() {
         NatNetwork network = new NatNetwork(4);
         Set<Endpoint> blockedSources = new HashSet<>();

@@ -10,11 +10,13 @@ final class CallFailureMonitor {
     private static final int MIN_FAILING_WINDOW_COUNT = 3;
     private static final int MAX_CALLS_PER_FAILURE = 10;
 
-    /** Longer than the delay before a service's publish is retried. */
-    private static final long MAX_IDLE_MILLIS = 60_000;
+    /** Longer than the delay before a service's publish is retried and fails again. */
+    private static final long MAX_IDLE_MILLIS = 45_000;
 
     private final String callName;
     private long windowStartMillis;
+    private long lastFailureMillis;
+    private boolean lastCallFailed;
     private long callCount;
     private long failureCount;
     private int failingWindowCount;
@@ -30,7 +32,9 @@ final class CallFailureMonitor {
         if (callCount++ == 0) {
             windowStartMillis = nowMillis;
         }
-        if (result.getStatus() == Status.BUSY || result.getStatus() == Status.UNAVAILABLE) {
+        lastCallFailed = result.getStatus() == Status.BUSY || result.getStatus() == Status.UNAVAILABLE;
+        if (lastCallFailed) {
+            lastFailureMillis = nowMillis;
             failureCount++;
             lastFailure = result.getStatus();
         }
@@ -54,7 +58,7 @@ final class CallFailureMonitor {
             callCount = 0;
             failureCount = 0;
         }
-        if (nowMillis - windowStartMillis >= WINDOW_MILLIS + MAX_IDLE_MILLIS) {
+        if (nowMillis - lastFailureMillis >= (lastCallFailed ? MAX_IDLE_MILLIS : WINDOW_MILLIS)) {
             failingWindowCount = 0;
         }
     }

@@ -58,7 +58,7 @@ public final class OperationMetrics {
         };
     }
 
-    /** Counts {@code result} toward the router's health. A lookup that its caller's own timeout has ended is left out. */
+    /** Counts {@code result} toward the router's health. */
     public void recordLookupHealth(OperationResult result) {
         lookupFailures.recordResult(result, SystemClock.INSTANCE.getMonotonicMillis());
     }

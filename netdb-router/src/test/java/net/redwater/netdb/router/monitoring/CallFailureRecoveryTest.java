@@ -3,12 +3,10 @@ package net.redwater.netdb.router.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class CallFailureRecoveryTest {
     @Test
-    @KnownIssue(bug = "172", failure = "problem after a successful lookup")
     void reportEndsOneWindowAfterTheLookupThatFollowsAnOutage() {
         CallFailureMonitor monitor = new CallFailureMonitor("lookups");
         for (long nowMillis = 0; nowMillis <= 34_000; nowMillis += 2000) {
