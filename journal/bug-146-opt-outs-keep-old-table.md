@@ -24,4 +24,7 @@ have happened already, so it stops answering at once. Removing under a third of 
 
 **Cost.** If those members have crashed before the opted-out ones are removed, lookups fail until enough return or the operators declare a recovery. The remaining floodfills cannot tell that from this partition.
 
+In seed 1000411 a partition separated all 4 serving floodfills from most of 16 opted-out ones during their removal, and the table kept 15 members. The checker took all 16 for removed, and reported
+records missing on a floodfill that need not hold them. It now counts no such removal as certain while fewer than 3 floodfills serve. The first guess, that only 3 had been kept, was wrong.
+
 **Not covered.** Members that have not opted out miss the removal too, and are a third of their kind on the side of the opted-out ones.

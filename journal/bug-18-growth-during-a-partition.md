@@ -25,6 +25,9 @@ volunteers; they now ignore the smaller side's probes. On real processes, 20 of 
 would suffice without the stop of admissions.
 It showed that an early newcomer could lift a side from under a third to over it, so the cut-off now applies to the common table too.
 
+The random scenarios have three such patterns. With the rules for splits, backups and opt-outs disabled, 13 of 45 seeds failed: 10 of `ERASED_FOUNDERS` and 3 of `OPT_OUTS`. None
+of `GROWTH_DURING_PARTITION` did, nor in 40 further seeds, so that pattern is no test of this bug.
+
 **Cost.** Volunteers wait while a third of the floodfills, and at least 4 or half, are silent. Votes have a new flag, and earlier releases discard a vote that sets it. `state.db` has a new row.
 
 **Not covered.** A split that takes over 60 s to detect, and members that change sides during it.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /** Bounds the times at which silent floodfills are removed and readmitted, from the membership protocol's timeouts. */
@@ -25,6 +26,9 @@ final class RemovalEstimator {
 
     /** Those mass outages in which the silent floodfills are half of a group, so that no candidate is listed (R15). */
     private final List<Period> splitOutages = new ArrayList<>();
+
+    /** The periods in which fewer than 3 floodfills are certainly established and have no outage. */
+    private final List<Period> smallTablePeriods = new ArrayList<>();
 
     RemovalEstimator(List<RouterTimeline> routers, AdmissionDelay readmissionDelay) {
         this.readmissionDelay = readmissionDelay;
@@ -65,7 +69,7 @@ final class RemovalEstimator {
                         outage.untilMicros() - FaultInterval.RECOVERY_MICROS, interruptions);
                 possible.add(new Period(earliestMicros, readmission.untilMicros()));
                 long latestMicros = findLatestRemovalTime(outage);
-                if (latestMicros < outage.untilMicros()) {
+                if (latestMicros < outage.untilMicros() && !mayBeRetained(router, outage)) {
                     certain.add(new Period(latestMicros, readmission.fromMicros()));
                 }
             }
@@ -80,6 +84,14 @@ final class RemovalEstimator {
                 .mapToLong(Period::fromMicros)
                 .findFirst()
                 .orElse(FaultInterval.NEVER);
+    }
+
+    /** While fewer than 3 others serve, members that have opted out may stay listed: to keep a table of 3, or because all are cut off. */
+    private boolean mayBeRetained(RouterTimeline router, Period outage) {
+        return router.hasFault(fault -> fault.kind() == FaultInterval.Kind.OPTED_OUT
+                        && fault.overlaps(outage.fromMicros(), outage.untilMicros()))
+                && smallTablePeriods.stream()
+                        .anyMatch(period -> period.overlaps(outage.fromMicros(), outage.untilMicros()));
     }
 
     private boolean isRemovalForbidden(Period outage) {
@@ -108,6 +120,13 @@ final class RemovalEstimator {
                 listedCount++;
                 silentCount += Period.anyContains(floodfill.listSilences(), timeMicros) ? 1 : 0;
             }
+        }
+        long servingCount = floodfills.stream()
+                .filter(floodfill -> floodfill.admission().untilMicros() <= timeMicros
+                        && !Period.anyContains(floodfill.listOutages(), timeMicros))
+                .count();
+        if (servingCount < QuorumPolicy.MIN_REPLICA_COUNT) {
+            smallTablePeriods.add(period);
         }
         if (3 * silentCount >= listedCount) {
             massOutages.add(period);
