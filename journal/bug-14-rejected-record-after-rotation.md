@@ -13,7 +13,7 @@ A publish without a lookup was stored in all epochs at once, and the next epoch 
 ## Fix
 
 A widening looks up first. Without a lookup, later epochs get the record only once the current one has accepted it. After a lookup, the same holds for an epoch
-that a concurrent record may not reach, since a key can be retired between its lookup and its store.
+that a concurrent record may not reach, since a key can be retired, or a client removed, between the lookup and the store.
 
 ## Test
 

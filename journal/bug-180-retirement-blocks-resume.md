@@ -8,6 +8,6 @@
 
 **Fix.** `RecordProbe` accepts such a lookup if it has read the replicas, and their record is beyond its retention.
 
-**Test.** `ServiceLapseTest.hostWhoseDiskFailsResumesAfterALapse`.
+**Tests.** `ResumeAfterLapseTest`, and `ServiceLapseTest.hostWhoseDiskFailsResumesAfterALapse`.
 
 **Cost.** None known. Such a host still waits from its record's expiry until the end of the retention, 2 minutes by default.

@@ -8,6 +8,6 @@
 
 **Fix.** That rejection also ends its active state. Until its next check, at most 80 s, a replaced standby still lists itself as `SAVED` and withdraws as the active host.
 
-**Test.** `ServiceRegistryTest.standbyWithAnOutdatedListDoesNotWithdrawTheRecordOfTheActiveHost`.
+**Test.** `ReplacedStandbyTest`.
 
 **Cost.** None known.

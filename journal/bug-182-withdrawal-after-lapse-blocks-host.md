@@ -8,6 +8,6 @@
 
 **Fix.** A withdrawal without a lookup says so in its body. An empty one restricts no host, and confirms no standby's list.
 
-**Test.** `UnknownReadersTest.withdrawalAfterALapseDoesNotBlockTheUnchangedList`.
+**Tests.** `ResumeAfterLapseTest`, and `UnknownReadersTest.withdrawalAfterALapseDoesNotBlockTheUnchangedList`.
 
 **Cost.** An earlier release's withdrawal can still hide a removal from a primary.

@@ -8,6 +8,6 @@
 
 **Fix.** A publish that widens the readers of a master key's service without a lookup signs in the delegations' range, as any other change of readers does.
 
-**Test.** `UnknownReadersTest.serviceThatWasMadePublicWithoutALookupRestrictsNoHostAfterALapse`.
+**Tests.** `ResumeAfterLapseTest`, and `UnknownReadersTest.serviceThatWasMadePublicWithoutALookupRestrictsNoHostAfterALapse`.
 
 **Cost.** A public service that is published in that way also gets versions from 2^48, and a retirement.

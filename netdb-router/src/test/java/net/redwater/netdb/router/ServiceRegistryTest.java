@@ -246,20 +246,6 @@ class ServiceRegistryTest {
     }
 
     @Test
-    void standbyWithAnOutdatedListDoesNotWithdrawTheRecordOfTheActiveHost() {
-        assertSaved(host.getServices()
-                .register(master, createRecord(1), HostRole.STANDBY)
-                .join());
-        assertSaved(network.getFounders()
-                .get(0)
-                .publishOnce(master, createRecord(2).withAuthorizedClients(List.of()))
-                .join());
-        assertRejected(registerService(master, 1), RejectionReason.READERS_WIDENED);
-
-        assertThat(host.getServices().unregister(master.address()).join()).containsInstanceOf(Failure.Rejected.class);
-    }
-
-    @Test
     void updateKeepsTheRoleUnlessItNamesOne() {
         registerWaitingStandby();
         assertSaved(network.getFounders()

@@ -32,24 +32,26 @@ class RefusedPublishTest extends HostingTestBase {
     }
 
     @Test
-    void recordOfAKeyThatIsRetiredAfterItsLookupIsNotFoundAfterTheRotation() {
+    void recordThatIsForbiddenAfterItsLookupIsNotFoundAfterTheRotation() {
         long skewMillis = TestRecords.PARAMETERS.maxClockSkewMillis();
-        fixture.rotationMillis = fixture.getWallMillis() + LIFETIME_MILLIS + skewMillis / 4;
-        Host host = new Host(delegateKey());
-        host.router.host.setClockOffsetMillis(skewMillis / 2);
-        Host newHost = new Host(fixture.records.delegate(fixture.getWallMillis() + 1000, TestRecords.DAY_MILLIS));
-        newHost.router.host.setClockOffsetMillis(-skewMillis * 9 / 10);
-        host.dropRequests(RequestType.STORE);
-        host.startPublish(createBody(2));
-        fixture.advanceTime(1000);
+        Host renewingHost = new Host(master);
+        Host removingHost = new Host(master);
+        fixture.rotationMillis = fixture.getWallMillis() + LIFETIME_MILLIS + 2 * skewMillis + skewMillis / 4;
+        assertSaved(renewingHost.publishOnce(createRestrictedBody(1, 0, 1)));
+        fixture.advanceTime(2 * skewMillis);
+        renewingHost.router.host.setClockOffsetMillis(skewMillis / 2);
+        removingHost.router.host.setClockOffsetMillis(-skewMillis * 9 / 10);
+        fixture.network.setDelayMillis(100);
 
-        assertSaved(newHost.publishOnce(createBody(3)));
-        host.deliverAllRequests();
+        removingHost.startPublish(createRestrictedBody(2, 0));
+        fixture.advanceTime(150);
+        renewingHost.startPublish(createRestrictedBody(3, 0, 1));
         fixture.advanceTime(10_000);
 
-        assertThat(host.results).containsExactly(RETIRED);
+        assertSaved(removingHost.results.get(0));
+        assertThat(renewingHost.results).containsExactly(WIDENED);
         fixture.advanceTime(fixture.rotationMillis + 1000 - fixture.getWallMillis());
-        assertThat(findTunnelId()).isEqualTo(NO_TUNNEL);
+        assertThat(findTunnelIdAs(1)).as("tunnel that the removed client finds").isEqualTo(NO_TUNNEL);
     }
 
     @Test
