@@ -41,9 +41,15 @@ class ConcurrentCallsTest extends HostingTestBase {
     void threeHostsSaveTheirWithdrawalsWhileTwoWitnessesAreDown() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
 
-        assertThat(callFromThreeHosts(Publisher::withdraw))
-                .hasSize(3)
-                .hasOnlyElementsOfType(OperationResult.Saved.class);
+        long startMillis = fixture.getWallMillis();
+        List<OperationResult> results = callFromThreeHosts(Publisher::withdraw);
+
+        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
+        // The last call starts after 1400 ms. Its lookup and the clock offset of the service add at most 2500 ms.
+        assertThat(results.stream()
+                        .map(result -> result.getServedRecord().getHeader().publishTimeMillis()))
+                .as("publish times, which a further signature would advance")
+                .allMatch(timeMillis -> timeMillis < startMillis + 3900);
     }
 
     @Test
