@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -43,8 +44,8 @@ final class CounterAnnouncer {
     private static final double MAX_BANDWIDTH_FRACTION = 0.02;
     private static final long MAX_BATCH_INTERVAL_MILLIS = 150;
 
-    /** A full batch starts at once, which bounds the waiting acknowledgments by the rate of admitted queries. */
-    private static final int MAX_BATCH_SIZE = 1024;
+    private static final int MAX_WAITING_COUNT = 4096;
+    private static final int MAX_VERSION_COUNT = 4096;
 
     private final Environment environment;
     private final Channel channel;
@@ -57,10 +58,13 @@ final class CounterAnnouncer {
     /** For each observer whose latest request has failed, the monotonic time from which it is asked again. */
     private final Map<Contact, Long> retryMillisByObserver = new HashMap<>();
 
+    /** The batches of the latest versions, so that a publisher's retry waits for no further write. */
+    private final Map<StampedKey, Batch> batchesByVersion = new BoundedMap<>(MAX_VERSION_COUNT);
+
     private @Nullable FloodfillTable table;
     private List<Contact> observers = List.of();
     private @Nullable Batch nextBatch;
-    private @Nullable Batch latestBatch;
+    private int waitingCount;
     private long nextBatchMillis = Long.MIN_VALUE;
 
     CounterAnnouncer(
@@ -101,19 +105,31 @@ final class CounterAnnouncer {
         }
     }
 
-    /** Runs {@code acknowledgment} once the counter after the durable record of {@code routingKey} has been announced. */
-    void runAfterAnnouncement(RoutingKey routingKey, Runnable acknowledgment) {
-        if (!state.isWriting()) {
-            // A new counter would hide a rollback until the catch-up has ended. Only routers' records get here.
-            acknowledgment.run();
-        } else if (latestBatch != null && latestBatch.changeCount == state.getChangeCount()) {
-            latestBatch.addAcknowledgment(routingKey, acknowledgment);
-        } else {
+    /**
+     * Announces a counter that is written after the record of {@code version}, whose write must have started. Both writes can share a
+     * commit, so a slow disk does not delay the acknowledgment by a second one.
+     */
+    void announceRecord(StampedKey version) {
+        if (state.isWriting()) {
             Batch batch = nextBatch == null ? scheduleBatch() : nextBatch;
-            batch.addAcknowledgment(routingKey, acknowledgment);
-            if (batch.acknowledgments.size() == MAX_BATCH_SIZE) {
-                batch.startAnnouncement();
-            }
+            batch.routingKeys.add(version.routingKey());
+            batchesByVersion.put(version, batch);
+        }
+    }
+
+    /** Runs {@code acknowledgment} once the durable record of {@code version} has been announced, or drops it if too many wait. */
+    void runAfterAnnouncement(StampedKey version, Runnable acknowledgment) {
+        if (!batchesByVersion.containsKey(version) && waitingCount < MAX_WAITING_COUNT) {
+            announceRecord(version);
+        }
+        Batch batch = batchesByVersion.get(version);
+        // Until the catch-up has ended, a new counter would hide a rollback. Only routers' records are acknowledged
+        // then.
+        if (!state.isWriting() || (batch != null && batch.released)) {
+            acknowledgment.run();
+        } else if (batch != null && waitingCount < MAX_WAITING_COUNT) {
+            batch.acknowledgments.add(acknowledgment);
+            waitingCount++;
         }
     }
 
@@ -121,9 +137,7 @@ final class CounterAnnouncer {
         Batch batch = new Batch();
         nextBatch = batch;
         long nowMillis = getNowMillis();
-        batch.timer = environment
-                .scheduler()
-                .schedule(Math.max(nextBatchMillis, nowMillis) - nowMillis, batch::startAnnouncement);
+        environment.scheduler().schedule(Math.max(nextBatchMillis, nowMillis) - nowMillis, batch::startAnnouncement);
         return batch;
     }
 
@@ -176,26 +190,13 @@ final class CounterAnnouncer {
         private final List<Contact> candidates = new ArrayList<>();
 
         private Cancellable timer = Cancellable.NONE;
-        private long changeCount;
         private boolean released;
-
-        void addAcknowledgment(RoutingKey routingKey, Runnable acknowledgment) {
-            if (released) {
-                acknowledgment.run();
-            } else {
-                acknowledgments.add(acknowledgment);
-                routingKeys.add(routingKey);
-            }
-        }
 
         void startAnnouncement() {
             nextBatch = null;
-            latestBatch = this;
-            changeCount = state.getChangeCount();
             double intervalMillis = 1000 * BATCH_BYTES / (MAX_BANDWIDTH_FRACTION * bytesPerSecond.getAsDouble());
             nextBatchMillis = getNowMillis() + (long) Math.min(intervalMillis, MAX_BATCH_INTERVAL_MILLIS);
-            timer.cancel();
-            state.flushCounter(this::sendFirstRequests);
+            state.raiseCounter(this::sendFirstRequests);
         }
 
         /** Prefers observers that answer, and then those that are not replicas, because replicas may be restored together. */
@@ -237,6 +238,7 @@ final class CounterAnnouncer {
         private void releaseAcknowledgments() {
             released = true;
             timer.cancel();
+            waitingCount -= acknowledgments.size();
             acknowledgments.forEach(Runnable::run);
             acknowledgments.clear();
             routingKeys.clear();

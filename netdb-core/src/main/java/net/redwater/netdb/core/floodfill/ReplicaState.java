@@ -9,7 +9,6 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a floodfill stores beside its records, in one row: its write counter, the ranges that it has acquired, and the gaps in
@@ -50,13 +49,9 @@ final class ReplicaState {
     private long minWriteCounter;
     private long firstWriteCounter = Long.MAX_VALUE;
     private boolean damaged;
-    private long changeCount;
     private boolean changed;
     private boolean writing;
     private boolean writeBlocked = true;
-
-    /** The callbacks that wait for the latest write, or null if that has ended. */
-    private @Nullable List<Runnable> flushCallbacks;
 
     ReplicaState(Environment environment, RecordStore store, boolean isFoundersFirstStart) {
         this.environment = environment;
@@ -133,13 +128,7 @@ final class ReplicaState {
         return writing;
     }
 
-    /** Returns a number that grows with each durable record, and with each change of this state. */
-    long getChangeCount() {
-        return changeCount;
-    }
-
     void recordChange() {
-        changeCount++;
         changed = true;
         writeRowIfDue();
     }
@@ -153,31 +142,24 @@ final class ReplicaState {
         }
     }
 
-    /** Runs {@code callback} when a write of a counter that was raised after all changes so far has ended, or has failed. */
-    void flushCounter(Runnable callback) {
+    /** Writes a new counter now, after every write that has started. {@code callback} runs when that has ended or failed. */
+    void raiseCounter(Runnable callback) {
         assert writing;
-        if (changed) {
-            writeRow(new ArrayList<>(List.of(callback)));
-        } else if (flushCallbacks != null) {
-            flushCallbacks.add(callback);
-        } else {
-            callback.run();
-        }
+        writeRow(callback);
     }
 
     private void writeRowIfDue() {
         if (changed && !writeBlocked) {
             writeBlocked = true;
-            writeRow(new ArrayList<>(List.of(() -> environment.scheduler().schedule(MIN_WRITE_INTERVAL_MILLIS, () -> {
+            writeRow(() -> environment.scheduler().schedule(MIN_WRITE_INTERVAL_MILLIS, () -> {
                 writeBlocked = false;
                 writeRowIfDue();
-            }))));
+            }));
         }
     }
 
-    private void writeRow(List<Runnable> callbacks) {
+    private void writeRow(Runnable callback) {
         changed = false;
-        flushCallbacks = callbacks;
         // With the wall time, the counters after a loss exceed the lost ones also if no peer has reported those.
         long counter = Math.max(
                 Math.max(Math.max(writeCounter, latestCounter) + 1, minWriteCounter),
@@ -187,10 +169,7 @@ final class ReplicaState {
         latestWriteMillis = environment.clock().getMonotonicMillis();
         environment.storage().put(Storage.Table.REPLICA_STATE, ROW_KEY, encodeRow(counter), durable -> {
             writeCounter = durable ? Math.max(writeCounter, counter) : writeCounter;
-            if (counter == latestCounter) {
-                flushCallbacks = null;
-            }
-            callbacks.forEach(Runnable::run);
+            callback.run();
             if (!durable) {
                 changed = true;
                 writeRowIfDue();

@@ -213,7 +213,8 @@ final class StoreHandler implements RequestHandler {
             }
             return;
         }
-        if (waiter.fromPublisher && store.isMissing(routingKey, record.getStamp())) {
+        boolean missing = store.isMissing(routingKey, record.getStamp());
+        if (waiter.fromPublisher && missing) {
             Flow flow =
                     loadControl.createFlow(TrafficClass.FLOOD, stamp.headerHashPrefix(), waiter.request.getSource());
             flooder.floodRecord(waiter.query, record, flow);
@@ -223,6 +224,9 @@ final class StoreHandler implements RequestHandler {
                 refuseWaiters(routingKey);
             }
         });
+        if (missing) {
+            announcer.announceRecord(new StampedKey(routingKey, record.getStamp()));
+        }
     }
 
     private boolean answerIfDurable(Waiter waiter) {
@@ -249,7 +253,7 @@ final class StoreHandler implements RequestHandler {
         if (!waiter.fromPublisher || !isAcknowledgment) {
             reply.run();
         } else if (readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
-            announcer.runAfterAnnouncement(query.routingKey(), reply);
+            announcer.runAfterAnnouncement(new StampedKey(query.routingKey(), record.getStamp()), reply);
         } else {
             waiter.request.refuse(new DirectoryReply.NotReady().encode());
         }

@@ -12,7 +12,7 @@ public interface Storage {
     enum Table {
         /** The records that a floodfill holds. */
         RECORDS,
-        /** For which keys {@link #RECORDS} is complete (R7). It must be on the same disk, and be lost or restored with it. */
+        /** For which keys {@link #RECORDS} is complete (R7). It must be on the same disk, be lost or restored with it, and share the order of its writes. */
         REPLICA_STATE,
         /** The records that a floodfill keeps beyond their retention, because they retire delegations (R2). */
         RETIREMENTS,
