@@ -25,6 +25,8 @@ import org.slf4j.Logger;
 /** One owner's publishing of one service, used only on the loop. It takes ownership with its first operation. */
 final class ServicePublisher {
     private static final Logger LOG = AsyncLogger.getLogger(ServicePublisher.class);
+    private static final Failure ENTRY_POINTS_EXPIRED =
+            new Failure.Rejected(RejectionReason.ENTRY_POINTS_EXPIRED.getDescription());
 
     private final PublisherTable publishers;
     private final Clock clock;
@@ -113,7 +115,20 @@ final class ServicePublisher {
 
     /** Publishes and republishes {@code record}; {@code callback} receives the first result. */
     void keepAlive(ServiceRecord record, HostRole role, ReaderPolicy policy, Consumer<PublishResult> callback) {
-        keepAlive(record, role, policy, OptionalLong.empty(), callback);
+        // An entry point can expire during the lookup. A rejection would then say that the previous record stays in
+        // effect.
+        boolean replacesRecord = hostedRecord != null && findRejection(record).isEmpty();
+        keepAlive(
+                record,
+                role,
+                policy,
+                OptionalLong.empty(),
+                result -> callback.accept(
+                        replacesRecord && result.equals(ENTRY_POINTS_EXPIRED)
+                                ? new Failure.Unavailable(
+                                        "the update has replaced the previous record, but cannot be published: "
+                                                + ENTRY_POINTS_EXPIRED.message())
+                                : result));
     }
 
     /** {@code pendingWidening} is as for {@link Publisher#hostService}. */

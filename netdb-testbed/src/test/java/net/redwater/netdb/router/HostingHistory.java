@@ -41,6 +41,7 @@ final class HostingHistory {
     final List<Report> reports = new ArrayList<>();
     final List<Lookup> lookups = new ArrayList<>();
     final List<Listing> listings = new ArrayList<>();
+    final List<Moment> pauses = new ArrayList<>();
     final List<Fault> faults = new ArrayList<>();
     final List<Long> keyIssueMillis = new ArrayList<>(List.of(0L));
 

@@ -209,6 +209,12 @@ final class HostingOracle {
                                 && moment.millis() > deadlineMillis);
         boolean hasThrown =
                 call.result instanceof Failure failure && failure.message().startsWith(HostingHistory.EXCEPTION_PREFIX);
+        if (isOverdue
+                && history.pauses.stream()
+                        .anyMatch(pause -> call.start.precedes(pause) && pause.millis() <= deadlineMillis)) {
+            countExcuse("a call is late because its router was paused");
+            isOverdue = false;
+        }
         checkRule(
                 Rule.CALL_ENDS,
                 !isOverdue && !hasThrown,

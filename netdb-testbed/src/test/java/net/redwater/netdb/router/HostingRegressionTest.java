@@ -1,19 +1,26 @@
 package net.redwater.netdb.router;
 
 import static net.redwater.netdb.router.HostingHistory.ALL_READERS;
+import static net.redwater.netdb.router.HostingHistory.MASTER_KEY;
 import static net.redwater.netdb.router.HostingHistory.NEVER;
+import static net.redwater.netdb.router.HostingHistory.READERS_WIDENED;
 import static net.redwater.netdb.router.HostingOrder.CALL_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.routing.EpochSchedule;
+import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.router.HostingHistory.Arguments;
 import net.redwater.netdb.router.HostingHistory.Call;
 import net.redwater.netdb.router.HostingHistory.Kind;
+import net.redwater.netdb.router.SimulatedServiceHost.RequestFault;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The shortest histories of the bugs that {@link HostingModelTest} has found. */
 class HostingRegressionTest {
@@ -41,6 +48,69 @@ class HostingRegressionTest {
         cluster.network.advanceTime(20_000);
 
         assertUnregisteredWithoutWithdrawal(RejectionReason.DELEGATION_EXPIRED);
+    }
+
+    @Test
+    void updateWhoseEntryPointExpiresDuringItsLookupIsNotReportedAsRejected() {
+        assertSaved(host.submitCall(Kind.UPDATE_PUBLICATION, createArguments(MASTER_KEY)));
+        host.requestFaults.put(RequestType.LOOKUP, RequestFault.DELAY_RESPONSE);
+
+        Call expired = host.submitCall(
+                Kind.UPDATE_PUBLICATION,
+                new Arguments(MASTER_KEY, ALL_READERS, false, false, 0, cluster.getMillis() - 500));
+        Call expiring = host.submitCall(
+                Kind.UPDATE_PUBLICATION,
+                new Arguments(MASTER_KEY, ALL_READERS, false, false, 0, cluster.getMillis() + 500));
+
+        assertThat(awaitResult(expired)).isEqualTo(HostingHistory.ENTRY_POINTS_EXPIRED);
+        assertThat(awaitResult(expiring))
+                .isInstanceOfSatisfying(
+                        Failure.Unavailable.class,
+                        failure -> assertThat(failure.message())
+                                .contains("has replaced", RejectionReason.ENTRY_POINTS_EXPIRED.getDescription()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3", "7, 3", "15, 3"})
+    void savedWideningOutlastsAnOverlappingUpdateThatFails(int widenedReaders, int updatedReaders) {
+        Call update = failUpdateAfterWidening(Kind.REGISTER, widenedReaders, updatedReaders);
+
+        cluster.network.advanceTime(2 * PARAMETERS.serviceLifetimeMillis());
+
+        cluster.startLookup(1, true);
+        cluster.network.advanceTime(CALL_TIMEOUT_MILLIS);
+        assertThat(cluster.history.lookups.get(0).result())
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(cluster.history.findSignature(found.record()).call)
+                                .isSameAs(update));
+    }
+
+    @Test
+    void savedWideningDoesNotReadmitAClientThatALaterSignatureExcludes() {
+        failUpdateAfterWidening(Kind.PUBLISH_ONCE, 7, 3);
+
+        assertThat(awaitResult(host.submitCall(Kind.PUBLISH_ONCE, createListArguments(7, false))))
+                .isEqualTo(READERS_WIDENED);
+        assertSaved(host.submitCall(Kind.PUBLISH_ONCE, createListArguments(3, false)));
+    }
+
+    /** Widens the readers of a service of client 0. The update signs before that is saved, and none of its stores arrives. */
+    private Call failUpdateAfterWidening(Kind kind, int widenedReaders, int updatedReaders) {
+        assertSaved(host.submitCall(kind, createListArguments(1, false)));
+        Call widening = host.submitCall(kind, createListArguments(widenedReaders, true));
+        // Only a hosted record inherits the permission.
+        Call update = host.submitCall(kind, createListArguments(updatedReaders, !kind.isHosted()));
+        cluster.network.runUntil(() -> cluster.history.signatures.size() == 3, CALL_TIMEOUT_MILLIS);
+        host.requestFaults.put(RequestType.STORE, RequestFault.DROP_REQUEST);
+        assertSaved(widening);
+        assertThat(awaitResult(update)).isInstanceOf(Failure.Unavailable.class);
+        host.requestFaults.clear();
+        return update;
+    }
+
+    private static Arguments createListArguments(int readers, boolean widens) {
+        return new Arguments(MASTER_KEY, readers, widens, false, 0, NEVER);
     }
 
     private void assertUnregisteredWithoutWithdrawal(RejectionReason reason) {

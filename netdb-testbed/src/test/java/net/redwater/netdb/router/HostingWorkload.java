@@ -33,6 +33,7 @@ final class HostingWorkload {
     private final HostingCluster cluster;
     private final long lifetimeMillis;
     private final List<Runnable> steps = new ArrayList<>();
+    private final int maxRttMillis;
     private final int hostCount;
     private final boolean usesLists;
     private final boolean usesEntryLifetimes;
@@ -63,7 +64,7 @@ final class HostingWorkload {
         EpochSchedule epochSchedule = drawBoolean(0.3)
                 ? new EpochSchedule.Periodic(3 * lifetimeMillis, 3 * lifetimeMillis)
                 : EpochSchedule.DEFAULT;
-        int maxRttMillis = drawElement(List.of(20, 100, 300));
+        maxRttMillis = drawElement(List.of(20, 100, 300));
         int lossPercent = drawElement(List.of(0, 0, 0, 2));
         long clockErrorLimitMillis = drawBoolean(0.25) ? parameters.maxClockSkewMillis() / 4 : 0;
         long[] clockErrorMillis = random.longs(
@@ -133,6 +134,13 @@ final class HostingWorkload {
         Kind endKind = style == 2 ? Kind.CLOSE_PUBLICATION : style == 3 ? Kind.WITHDRAW_ONCE : Kind.UNREGISTER;
         Kind publishKind = style == 2 ? Kind.UPDATE_PUBLICATION : style == 3 ? Kind.PUBLISH_ONCE : Kind.REGISTER;
         addSteps(0.5, 2, () -> submitRace(publishKind, endKind));
+        addSteps(0.3, 2, () -> {
+            submitCall(publishKind);
+            cluster.network.advanceTime(random.nextInt(3 * maxRttMillis));
+            pauseHost();
+            hostIndex = random.nextInt(hostCount);
+            submitCall(publishKind);
+        });
         addSteps(0.5, 1, () -> {
             int maxIntervalMillis = drawElement(List.of(1, 50, 400));
             for (int count = random.nextInt(2, 12); count > 0; count--) {
@@ -172,6 +180,7 @@ final class HostingWorkload {
                 cluster.network.removePartitions();
             });
         });
+        addSteps(0.3, 1, this::pauseHost);
         addSteps(0.3, 1, this::stopFloodfill);
         addSteps(0.3, 1, () -> {
             random.ints(random.nextInt(1, 12), 0, HostingCluster.FLOODFILL_COUNT)
@@ -211,7 +220,7 @@ final class HostingWorkload {
 
     private void submitCall(Kind kind) {
         SimulatedServiceHost host = getHost();
-        if (!host.isRunning()) {
+        if (!host.isActive()) {
             return;
         }
         int key = drawBoolean(0.8) ? cluster.keys.size() - 1 : random.nextInt(cluster.keys.size());
@@ -262,6 +271,14 @@ final class HostingWorkload {
             host.addLine("has no fault for " + types);
             types.forEach(host.requestFaults::remove);
         });
+    }
+
+    private void pauseHost() {
+        SimulatedServiceHost host = getHost();
+        if (host.isActive()) {
+            host.pauseRouter(drawBoolean(0.5));
+            scheduleRecovery(hostIndex, host::resumeRouter);
+        }
     }
 
     private void stopFloodfill() {

@@ -84,6 +84,28 @@ final class SimulatedServiceHost implements NodeCustomizer {
         return process != null;
     }
 
+    boolean isActive() {
+        return getRouter().isActive();
+    }
+
+    /** A suspend of the system also stops the monotonic clock. */
+    void pauseRouter(boolean suspendsSystem) {
+        addLine(suspendsSystem ? "is suspended" : "is paused");
+        history.pauses.add(createMoment());
+        if (suspendsSystem) {
+            getRouter().setSystemSuspended(true);
+        } else {
+            getRouter().setPaused(true);
+        }
+    }
+
+    void resumeRouter() {
+        if (isRunning() && !isActive()) {
+            addLine("resumes");
+            getRouter().setSystemSuspended(false);
+        }
+    }
+
     /** Starts the router, after crashing a running one. */
     void startRouter() {
         crashRouter();
@@ -132,7 +154,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
     }
 
     void recordListing() {
-        if (isRunning()) {
+        if (isActive()) {
             history.listings.add(new Listing(
                     createMoment(), findRegisteredCall(), getProcess().isHosting()));
         }

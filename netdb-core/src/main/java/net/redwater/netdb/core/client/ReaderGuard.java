@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.client;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.RestrictionMemory.Entry;
@@ -28,6 +30,12 @@ final class ReaderGuard {
     private VersionStamp signedStamp = VersionStamp.NONE;
 
     private @Nullable ReaderRestriction signedRestriction;
+
+    /** For each client of the last restricted signature, the version from which every signature has admitted it. */
+    private Map<ClientPublicKey, Long> admittedSinceVersions = Map.of();
+
+    /** The version from which every signature has been public. */
+    private long publicSinceVersion = Long.MAX_VALUE;
 
     private VersionStamp restoredStamp = VersionStamp.NONE;
     private @Nullable List<ClientPublicKey> restoredClients;
@@ -90,12 +98,16 @@ final class ReaderGuard {
 
     /** The save of the latest signature also replaces the readers of a higher version that the replicas have never stored. */
     void handleSavedRecord(SignedRecord record) {
-        handleServedRecord(
-                record, record.getStamp().equals(signedStamp) && Objects.equals(findRestriction(), signedRestriction));
+        boolean isUnchanged = Objects.equals(findRestriction(), signedRestriction);
+        if (isUnchanged && !record.isWithdrawal()) {
+            admitSavedReaders(record.getHeader().version());
+        }
+        handleServedRecord(record, isUnchanged && record.getStamp().equals(signedStamp));
     }
 
     /** {@code record} is no withdrawal. It may take effect whatever its publish reports, so whom it excludes is excluded from now on. */
     void handleSignedRecord(SignedRecord record, @Nullable List<ClientPublicKey> clients) {
+        recordAdmissions(record.getHeader().version(), clients);
         Entry entry = memory.findEntry(service.address());
         if (clients != null && (entry == null || !entry.isRetired(record))) {
             ReaderRestriction restriction =
@@ -113,6 +125,39 @@ final class ReaderGuard {
         }
         signedStamp = record.getStamp();
         signedRestriction = findRestriction();
+    }
+
+    private void recordAdmissions(long version, @Nullable List<ClientPublicKey> clients) {
+        if (!Objects.equals(findRestriction(), signedRestriction)) {
+            // Another record has set the readers since the earlier signatures.
+            admittedSinceVersions = Map.of();
+            publicSinceVersion = Long.MAX_VALUE;
+        }
+        publicSinceVersion = Math.min(publicSinceVersion, version);
+        if (clients != null) {
+            Map<ClientPublicKey, Long> versions = new LinkedHashMap<>();
+            clients.forEach(client -> versions.put(
+                    client, Math.min(admittedSinceVersions.getOrDefault(client, version), publicSinceVersion)));
+            admittedSinceVersions = versions;
+            publicSinceVersion = Long.MAX_VALUE;
+        }
+    }
+
+    /** A signature that precedes the save of a widening lacks the added readers in memory. The save adds those that no later record excludes. */
+    private void admitSavedReaders(long savedVersion) {
+        Entry entry = memory.findEntry(service.address());
+        if (entry == null || entry.version() <= savedVersion || entry.highestVersion() > savedVersion) {
+            return;
+        }
+        List<ClientPublicKey> clients = admittedSinceVersions.entrySet().stream()
+                .filter(admission -> admission.getValue() <= savedVersion
+                        || !entry.restriction().isWidenedBy(crypto, service, List.of(admission.getKey())))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (entry.restriction().isWidenedBy(crypto, service, clients)) {
+            signedRestriction = entry.restriction().withReaders(crypto, service, clients);
+            memory.saveEntry(service.address(), entry.withRestriction(signedRestriction));
+        }
     }
 
     private void handleServedRecord(SignedRecord record, boolean isLatest) {
