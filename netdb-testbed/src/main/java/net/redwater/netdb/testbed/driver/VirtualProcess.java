@@ -135,7 +135,7 @@ public final class VirtualProcess implements Clock, Scheduler {
         public void run() {
             if (suspendedTasks != null) {
                 suspendedTasks.add(this);
-            } else if (task != null && getMonotonicMillis() < deadlineMillis) {
+            } else if (task != null && !killed && getMonotonicMillis() < deadlineMillis) {
                 scheduleOnHost(); // The monotonic clock has been stopped by a system suspend.
             } else if (task != null) {
                 runTask(task);
