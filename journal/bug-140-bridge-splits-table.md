@@ -32,3 +32,12 @@ so a poll that shows such a removal is repeated at once. Asking for agreement be
 
 **Not covered.** The side stops only when its bridges have polled, which no timer bounds. `SplitModel` also finds a stale read without its assumption `BRIDGE_MISSES_NO_SAVE`:
 the publisher's side has gained a member, and a bridge that lost the flood completes a read in the old table. No floodfill knows which members are bridges.
+
+Both reproduce in `OutdatedTableTest`, as a `NOT_FOUND` for a saved record, and are expected to fail:
+
+| Test | Steps | Best design, not built |
+|---|---|---|
+| `removedSideWhoseBridgePollsLateMissesNoSave` | 8 of 13 floodfills remove 4, and the bridge's polls of the 8 are lost. With those polls, the lookup is `UNAVAILABLE`. | The [removal in two phases](bug-21-returning-majority.md#removals-in-stages), which the bridge would have to confirm. |
+| `bridgeThatMissedAStoreCompletesNoReadInTheOldTable` | Sides of 4 and 4, of which one gains 4 volunteers. The bridge misses a store and does not reconcile. | During a split, a save must also be one in the common table. |
+
+The second is narrow. In the first attempts the lookups succeeded, because tunnels crossed the bridge, or it had reconciled before the publish returned.

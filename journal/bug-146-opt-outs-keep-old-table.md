@@ -28,3 +28,9 @@ In seed 1000411 a partition separated all 4 serving floodfills from most of 16 o
 records missing on a floodfill that need not hold them. It now counts no such removal as certain while fewer than 3 floodfills serve. The first guess, that only 3 had been kept, was wrong.
 
 **Not covered.** Members that have not opted out miss the removal too, and are a third of their kind on the side of the opted-out ones.
+
+`OutdatedTableTest.servingMembersThatMissTheRemovalOfOptOutsDenyNoSave` is expected to fail. Of 12 floodfills, 6 opt out, and 2 others restart with them 45 s later. The remaining 4 remove the 6, and are
+separated from all 8. 48 of 48 saves were `NOT_FOUND` in the table of 12.
+
+The 8 see what they would if the 4 had crashed before the removal, so a lower threshold would stop lookups after such crashes. The best design is the
+[removal in two phases](bug-21-returning-majority.md#removals-in-stages), which was not built: opted-out members reply, so they can confirm their own removal.

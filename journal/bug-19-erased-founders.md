@@ -49,3 +49,4 @@ The flag counts only if the later members would make a split. Fewer cannot serve
 
 **Not covered.** Founders that admit a volunteer before any holder reaches them, which takes a probation, stay a second network. They could recognize the older backup, but not whether its network
 or their own is the one to keep, and a former member could replay it. Founders that lose only `state.db` could learn of the growth from the ranges in `records.db`; that was not built.
+`OutdatedTableTest.foundersThatLostOnlyTheirStateDatabaseDenyNoSave` is expected to fail.

@@ -39,3 +39,11 @@ None of these was built.
 
 **Not covered.** Floodfills that stop in the seconds before a removal, or are restored to a time before it, still list the removed ones. If they make up the third, the old table can be confirmed.
 Their disks and datagrams are then those of a third of the floodfills that lost power together, which promise 1 covers.
+
+`OutdatedTableTest.floodfillsThatStoppedJustBeforeARemovalConfirmNoOldTable` is expected to fail. Of 12 floodfills, 3 crash, 2 more 1 s before that removal, and 2 later. All 7 return behind
+a partition, and 5 confirm the table of 12. After a service retention, 12 of 12 new saves were `NOT_FOUND` there. If the 2 crash 3 s after the removal, all 12 lookups are `UNAVAILABLE`.
+
+**Best design, not built: a removal in two phases.** A floodfill first stores that it will remove a member, and from then on answers `CHECK_LISTING` for it with no. It removes the member only once over
+two thirds of the table, opted-out members included, have confirmed such a row. Those that still list the member are then under a third, whenever they stopped. This would also close the remainders
+of [bug 146](bug-146-opt-outs-keep-old-table.md) and the late poll of [bug 140](bug-140-bridge-splits-table.md), but not the case of restored disks. It needs a message, an fsync per removal, a way to withdraw the row, and a sample in large tables.
+Liars could refuse to confirm, so a member that refuses for long must count as silent.

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedNetworkBuilder;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +85,7 @@ class ShrinkingTableTest {
                 .getStatus();
     }
 
-    private static void restartOptedOut(SimulatedRouter router) {
+    static void restartOptedOut(SimulatedRouter router) {
         router.updateOptions(options -> new NodeOptions(
                 options.endpoint(),
                 options.reachability(),
@@ -119,6 +120,11 @@ class ShrinkingTableTest {
     }
 
     private static SimulatedNetwork startNetwork(int founderCount) {
+        return configureNetwork(founderCount).start();
+    }
+
+    /** Returns the settings of a network with a probation of 1 s. */
+    static SimulatedNetworkBuilder configureNetwork(int founderCount) {
         NetworkParameters defaults = NetworkParameters.createDefault(1);
         return SimulatedNetwork.builder()
                 .floodfillCount(founderCount)
@@ -128,7 +134,6 @@ class ShrinkingTableTest {
                         defaults.serviceLifetimeMillis(),
                         defaults.routerLifetimeMillis(),
                         defaults.maxClockSkewMillis(),
-                        false))
-                .start();
+                        false));
     }
 }

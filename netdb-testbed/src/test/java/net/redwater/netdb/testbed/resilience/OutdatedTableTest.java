@@ -1,0 +1,287 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testbed.driver.ForwardingStorage;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Lookups by a reader whose floodfills keep a table that the publisher's side has replaced. */
+class OutdatedTableTest {
+    private static final String DENIED_LOOKUP = "lookup of the saved record";
+    private static final Set<Storage.Table> RECORD_TABLES =
+            EnumSet.of(Storage.Table.RECORDS, Storage.Table.REPLICA_STATE, Storage.Table.RETIREMENTS);
+
+    /** Whether the router with an index sends no datagram to an endpoint. */
+    private BiPredicate<Integer, Endpoint> isLinkDown = (routerIndex, destination) -> false;
+
+    /** Whether the router with an index drops a request. */
+    private BiPredicate<Integer, IncomingRequest> isRequestLost = (routerIndex, request) -> false;
+
+    /** Whether routers that start find no row of {@code state.db}. */
+    private boolean stateDatabaseLost;
+
+    @Test
+    @KnownIssue(bug = "21", failure = DENIED_LOOKUP)
+    void floodfillsThatStoppedJustBeforeARemovalConfirmNoOldTable() {
+        // The simulation is deterministic, so a first run gives the time of the removal.
+        SimulatedNetwork referenceNetwork = startNetworkAndCrashThreeOfTwelve();
+        referenceNetwork.runUntil(() -> getTableSize(referenceNetwork.getRouter(3)) < 12, 150_000);
+        SimulatedNetwork network = startNetworkAndCrashThreeOfTwelve();
+        network.advanceTime(referenceNetwork.getTimeMillis() - network.getTimeMillis() - 1000);
+        getRouters(network, 3, 5).forEach(SimulatedRouter::crash);
+        awaitTableSize(network, getRouters(network, 5, 12), 7);
+        network.advanceTime(70_000);
+        getRouters(network, 5, 7).forEach(SimulatedRouter::crash);
+        awaitTableSize(network, getRouters(network, 7, 12), 5);
+
+        List<SimulatedRouter> removedSide = concat(getRouters(network, 0, 7), getRouters(network, 12, 18));
+        network.partitionRouters(removedSide);
+        removedSide.forEach(SimulatedRouter::start);
+        // Both sides refuse lookups until what they may lack has expired.
+        awaitServiceRetention(network);
+
+        assertSaveNotDenied(network, network.getRouter(23), network.getRouter(12));
+    }
+
+    @Test
+    @KnownIssue(bug = "140", failure = DENIED_LOOKUP)
+    void removedSideWhoseBridgePollsLateMissesNoSave() {
+        SimulatedNetwork network = startNetwork(13);
+        // The side is half of both groups of the service, which makes a read. The bridge is in neither group.
+        ServiceIdentity service = findService(
+                network, candidate -> findCommonReplicas(network, candidate).size() == 4);
+        List<SimulatedRouter> side = findCommonReplicas(network, service);
+        List<SimulatedRouter> majority = new ArrayList<>(getRouters(network, 0, 13));
+        SimulatedRouter bridge = majority.stream()
+                .filter(router -> !network.getClosestReplicas(service.address()).contains(router)
+                        && !network.getSeniorReplicas(service.address()).contains(router))
+                .findFirst()
+                .orElseThrow();
+        majority.removeAll(concat(side, List.of(bridge)));
+        separateSides(concat(side, getRouters(network, 13, 19)), concat(majority, getRouters(network, 19, 25)));
+        isRequestLost = (routerIndex, request) -> majority.contains(network.getRouter(routerIndex))
+                && bridge.getContact().endpoint().equals(request.getSource())
+                && RequestType.of(request.getPayload()) == RequestType.MEMBERSHIP
+                && MembershipMessage.read(RequestType.createReader(request.getPayload())) == MembershipMessage.POLL;
+        awaitTableSize(network, majority, 9);
+        network.advanceTime(90_000);
+
+        DirectoryAssertions.assertSaved(network.getRouter(24), service, network.createRecord());
+        dropLookups(network, majority);
+
+        assertNotDenied(network.getRouter(13), service);
+    }
+
+    @Test
+    @KnownIssue(bug = "140", failure = DENIED_LOOKUP)
+    void bridgeThatMissedAStoreCompletesNoReadInTheOldTable() {
+        SimulatedNetwork network = startNetwork(9);
+        network.advanceTime(44_000 - network.getTimeMillis() % 10_000);
+        List<SimulatedRouter> volunteers = addVolunteers(network, 4);
+        List<SimulatedRouter> smallerSide = concat(getRouters(network, 0, 4), getRouters(network, 9, 15));
+        separateSides(getRouters(network, 0, 4), volunteers);
+        volunteers.forEach(SimulatedRouter::start);
+        network.advanceTime(15_000);
+        separateSides(smallerSide, concat(getRouters(network, 4, 8), getRouters(network, 15, 25)));
+        network.advanceTime(120_000);
+
+        // The smaller side makes a read of this service only with the bridge, so the volunteers accept its store.
+        ServiceIdentity service = findService(
+                network,
+                candidate -> !network.getClosestReplicas(candidate.address()).containsAll(getRouters(network, 0, 4)));
+        // Router 8 is the bridge. It misses the store, and relays none to the smaller side.
+        Endpoint bridgeEndpoint = network.getRouter(8).getContact().endpoint();
+        isRequestLost = (routerIndex, request) -> switch (RequestType.of(request.getPayload())) {
+            case STORE, FLOOD -> routerIndex < 4 || routerIndex == 8;
+            case RECONCILE -> bridgeEndpoint.equals(request.getSource());
+            default -> false;
+        };
+        DirectoryAssertions.assertSaved(network.getRouter(20), service, network.createRecord());
+        dropLookups(network, getRouters(network, 4, 8));
+
+        assertNotDenied(network.getRouter(9), service);
+    }
+
+    @Test
+    @KnownIssue(bug = "146", failure = DENIED_LOOKUP)
+    void servingMembersThatMissTheRemovalOfOptOutsDenyNoSave() {
+        SimulatedNetwork network = startNetwork(12);
+        List<SimulatedRouter> optedOut = getRouters(network, 0, 6);
+        List<SimulatedRouter> restarted = getRouters(network, 0, 8);
+        optedOut.forEach(ShrinkingTableTest::restartOptedOut);
+        network.advanceTime(45_000);
+        restarted.forEach(SimulatedRouter::start);
+        awaitTableSize(network, getRouters(network, 8, 12), 6);
+
+        network.partitionRouters(concat(restarted, getRouters(network, 12, 18)));
+        // The partition can interrupt the catch-up in the smaller table.
+        awaitServiceRetention(network);
+
+        assertSaveNotDenied(network, network.getRouter(23), network.getRouter(12));
+    }
+
+    @Test
+    @KnownIssue(bug = "19", failure = DENIED_LOOKUP)
+    void foundersThatLostOnlyTheirStateDatabaseDenyNoSave() {
+        SimulatedNetwork network = startNetwork(3);
+        List<SimulatedRouter> volunteers = addVolunteers(network, 9);
+        volunteers.forEach(SimulatedRouter::start);
+        awaitTableSize(network, network.getRouters(), 12);
+        network.advanceTime(70_000);
+        List<SimulatedRouter> founderSide = getRouters(network, 0, 9);
+        network.partitionRouters(founderSide);
+
+        stateDatabaseLost = true;
+        founderSide.forEach(SimulatedRouter::start);
+        stateDatabaseLost = false;
+        network.advanceTime(120_000);
+
+        assertSaveNotDenied(network, network.getRouter(14), network.getRouter(3));
+    }
+
+    private static void assertSaveNotDenied(
+            SimulatedNetwork network, SimulatedRouter publisher, SimulatedRouter reader) {
+        ServiceIdentity service = network.createService();
+        DirectoryAssertions.assertSaved(publisher, service, network.createRecord());
+        assertNotDenied(reader, service);
+    }
+
+    private static void assertNotDenied(SimulatedRouter reader, ServiceIdentity service) {
+        assertThat(reader.lookup(service.address()).getStatus())
+                .as("%s, with a table of %d at the reader", DENIED_LOOKUP, getTableSize(reader))
+                .isNotEqualTo(OperationResult.Status.NOT_FOUND);
+    }
+
+    private static ServiceIdentity findService(SimulatedNetwork network, Predicate<ServiceIdentity> condition) {
+        return Stream.generate(network::createService)
+                .limit(1000)
+                .filter(condition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Makes {@code replicas} drop all lookups, because a reader's tunnel can reach them through a bridge. */
+    private void dropLookups(SimulatedNetwork network, List<SimulatedRouter> replicas) {
+        isRequestLost = isRequestLost.or((routerIndex, request) -> replicas.contains(network.getRouter(routerIndex))
+                && RequestType.of(request.getPayload()) == RequestType.LOOKUP);
+    }
+
+    /** Takes down the links between {@code left} and {@code right}. The other routers reach both. */
+    private void separateSides(List<SimulatedRouter> left, List<SimulatedRouter> right) {
+        isLinkDown = createLinkFilter(left, right).or(createLinkFilter(right, left));
+    }
+
+    private static BiPredicate<Integer, Endpoint> createLinkFilter(
+            List<SimulatedRouter> sources, List<SimulatedRouter> destinations) {
+        List<Integer> indexes = sources.stream().map(SimulatedRouter::getIndex).toList();
+        List<Endpoint> endpoints = destinations.stream()
+                .map(router -> router.getContact().endpoint())
+                .toList();
+        return (routerIndex, destination) -> indexes.contains(routerIndex) && endpoints.contains(destination);
+    }
+
+    private static List<SimulatedRouter> findCommonReplicas(SimulatedNetwork network, ServiceIdentity service) {
+        return network.getClosestReplicas(service.address()).stream()
+                .filter(network.getSeniorReplicas(service.address())::contains)
+                .toList();
+    }
+
+    private static List<SimulatedRouter> addVolunteers(SimulatedNetwork network, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> network.addRouter(Reachability.PUBLIC, FloodfillMode.ON))
+                .toList();
+    }
+
+    private static void awaitTableSize(SimulatedNetwork network, List<SimulatedRouter> routers, int tableSize) {
+        network.runUntil(() -> routers.stream().allMatch(router -> getTableSize(router) == tableSize), 200_000);
+    }
+
+    private static void awaitServiceRetention(SimulatedNetwork network) {
+        network.advanceTime(network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE) + 60_000);
+    }
+
+    private static int getTableSize(SimulatedRouter router) {
+        return router.getNode().getMembership().getTable().size();
+    }
+
+    private static List<SimulatedRouter> getRouters(SimulatedNetwork network, int fromIndex, int toIndex) {
+        return network.getRouters().subList(fromIndex, toIndex);
+    }
+
+    private static List<SimulatedRouter> concat(List<SimulatedRouter> first, List<SimulatedRouter> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    private SimulatedNetwork startNetworkAndCrashThreeOfTwelve() {
+        SimulatedNetwork network = startNetwork(12);
+        concat(getRouters(network, 0, 3), getRouters(network, 12, 18)).forEach(SimulatedRouter::crash);
+        return network;
+    }
+
+    private SimulatedNetwork startNetwork(int founderCount) {
+        return ShrinkingTableTest.configureNetwork(founderCount)
+                .customizer(new FaultInjector())
+                .start();
+    }
+
+    private final class FaultInjector implements NodeCustomizer {
+        @Override
+        public Environment customizeEnvironment(int routerIndex, Environment environment) {
+            boolean hidesState = stateDatabaseLost;
+            return environment
+                    .withTransport((destination, datagram) -> {
+                        if (!isLinkDown.test(routerIndex, destination)) {
+                            environment.transport().send(destination, datagram);
+                        }
+                    })
+                    .withStorage(new ForwardingStorage(environment.storage()) {
+                        @Override
+                        public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
+                            if (!hidesState || RECORD_TABLES.contains(table)) {
+                                super.load(table, visitor);
+                            }
+                        }
+                    });
+        }
+
+        @Override
+        public Interceptors createInterceptors(int routerIndex, Environment environment) {
+            return new Interceptors() {
+                @Override
+                public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                    return request -> {
+                        if (!isRequestLost.test(routerIndex, request)) {
+                            handler.handleRequest(request);
+                        }
+                    };
+                }
+            };
+        }
+    }
+}
