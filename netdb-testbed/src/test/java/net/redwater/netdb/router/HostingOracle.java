@@ -34,8 +34,8 @@ final class HostingOracle {
     private static final int CONFIRMED_QUORUM = 6;
 
     /** The results of calls that are no rejections only because they have changed something, or may have. */
-    private static final Pattern INVALID_CHANGE_PATTERN =
-            Pattern.compile("cannot be (published|withdrawn)|issued after this withdrawal|unverified clock");
+    private static final Pattern INVALID_CHANGE_PATTERN = Pattern.compile(
+            "cannot be (published|withdrawn)|issued after this withdrawal|unverified clock|either record may take effect");
 
     enum Rule {
         /** Every call ends within 10 s, without an exception. */
@@ -247,6 +247,14 @@ final class HostingOracle {
                                 || later.arguments.key() != call.arguments.key()
                                 || later.arguments.standby()
                                 || call.arguments.standby()));
+        if (call.result instanceof Failure failure
+                && failure.message().contains("readers could not be looked up")
+                && streamCallsSince(call, end).count() > 1) {
+            // docs/guarantees.md: a change of the list needs a lookup. Another host's fault can delay that, since it is
+            // also a relay.
+            countExcuse("an overtaken change of the list had no lookup");
+            return;
+        }
         boolean isInvalid = call.result instanceof Failure failure
                 && INVALID_CHANGE_PATTERN.matcher(failure.message()).find();
         checkRule(
@@ -338,13 +346,16 @@ final class HostingOracle {
                 .filter(listing -> listing.moment().millis() >= history.settledMillis && !listing.isHosting())
                 .forEach(listing -> workingHosts.remove(listing.moment().host()));
         OperationResult.Status status = lookup.result().getStatus();
-        if (status == OperationResult.Status.NOT_FOUND
-                && !workingHosts.isEmpty()
-                && candidates.stream()
-                        .anyMatch(signature -> !workingHosts.contains(signature.moment.host())
-                                && signature.record.getHeader().getLifetimeMillis() < parameters.serviceLifetimeMillis()
-                                && signature.moment.millis()
-                                        > lookup.startMillis() - parameters.serviceLifetimeMillis())) {
+        List<Integer> hostsOfExpiringKeys = candidates.stream()
+                .filter(signature -> signature.expiryMillis
+                                < signature.moment.millis() + parameters.serviceLifetimeMillis() - order.dateErrorMillis
+                        && signature.expiryMillis <= lookup.endMillis() + order.dateErrorMillis
+                        && signature.moment.millis() > lookup.startMillis() - parameters.serviceLifetimeMillis())
+                .map(signature -> signature.moment.host())
+                .toList();
+        // Such a host reports the expiry only at its next publish.
+        workingHosts.removeAll(hostsOfExpiringKeys);
+        if (status == OperationResult.Status.NOT_FOUND && !workingHosts.isEmpty() && !hostsOfExpiringKeys.isEmpty()) {
             // docs/services.md: all hosts need the same key file, and a primary replaces another host's record only at
             // its next publish.
             countExcuse("a host with an expiring key has superseded one with another key");

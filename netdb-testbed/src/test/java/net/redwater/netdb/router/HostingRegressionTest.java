@@ -8,9 +8,13 @@ import static net.redwater.netdb.router.HostingOrder.CALL_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.router.HostingHistory.Arguments;
@@ -93,6 +97,40 @@ class HostingRegressionTest {
         assertThat(awaitResult(host.submitCall(Kind.PUBLISH_ONCE, createListArguments(7, false))))
                 .isEqualTo(READERS_WIDENED);
         assertSaved(host.submitCall(Kind.PUBLISH_ONCE, createListArguments(3, false)));
+    }
+
+    @Test
+    void recordThatWinsATieWithANarrowerOneIsNotReportedAsRejected() {
+        cluster.delegateKey(Duration.ofDays(365));
+        Set<Boolean> tieOutcomes = new HashSet<>();
+        // The header hashes decide each tie.
+        for (int round = 0; round < 30 && tieOutcomes.size() < 2; round++) {
+            host.requestFaults.clear();
+            assertSaved(host.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 7, true, false, 0, NEVER)));
+            host.requestFaults.put(RequestType.STORE, RequestFault.DELAY_REQUEST);
+            Call wider = host.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 3, false, false, 0, NEVER));
+            Call narrower = otherHost.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 1, false, false, 0, NEVER));
+            assertSaved(narrower);
+            PublishResult result = awaitResult(wider);
+
+            Optional<VersionStamp> tiedStamp = findStamp(wider)
+                    .filter(stamp ->
+                            stamp.version() == findStamp(narrower).orElseThrow().version());
+            if (tiedStamp.isPresent()) {
+                boolean winsTie =
+                        tiedStamp.get().isNewerThan(findStamp(narrower).orElseThrow());
+                assertThat(result).isInstanceOf(winsTie ? Failure.Unavailable.class : Failure.Rejected.class);
+                tieOutcomes.add(winsTie);
+            }
+        }
+        assertThat(tieOutcomes).hasSize(2);
+    }
+
+    private Optional<VersionStamp> findStamp(Call call) {
+        return cluster.history.signatures.stream()
+                .filter(signature -> call.equals(signature.call))
+                .map(signature -> signature.record.getStamp())
+                .findFirst();
     }
 
     /** Widens the readers of a service of client 0. The update signs before that is saved, and none of its stores arrives. */

@@ -121,7 +121,15 @@ final class PublishOperation implements StoreOperation.Listener {
                 ? draft.findConflict(newerRecord)
                 : null;
         if (failure != null) {
-            finish(failure);
+            // Of two records with one version, the replicas finally keep that with the higher stamp, whichever they got
+            // first.
+            boolean mayTakeEffect = record.getStamp().isNewerThan(newerRecord.getStamp());
+            finish(
+                    mayTakeEffect && failure instanceof OperationResult.Rejected rejected
+                            ? new OperationResult.Unavailable(
+                                    "another host has published the same version at the same time, and either record may take effect; by that one, "
+                                            + rejected.reason().getDescription())
+                            : failure);
             return true;
         }
         if (!isLatestPublish()) {
