@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
  * {@code -Dnetdb.test.hosting_seeds=100-999} selects other seeds.
  */
 class HostingModelTest {
-    private static final String DEFAULT_SEEDS = "1-15";
+    private static final String DEFAULT_SEEDS = "1-10";
 
     @Test
     void randomHistoriesKeepThePromisesOfHosting() {

@@ -1,0 +1,46 @@
+# Random histories of the hosting code
+
+No generated scenario runs the `Republisher`, the lookup before a publish, a standby or the registry. `HostingModelTest` does; [the simulator's page](../docs/simulator.md#random-histories-of-hosting) describes it. A model wrote it.
+
+## On the code before the fixes
+
+The test of commit e974ae81 ran against the classes of 0f8ccf8b, without the constructor arguments and the entry point lifetimes that those lack. 130 of the seeds 1 to 200 failed.
+
+| Bug | Seeds | Rule, and what the history shows |
+|---|---|---|
+| 1 | 129, 179 | `LOOKUP_IS_CURRENT`. After a lapse, the same delegation saves a lower version, and a reader of the earlier one gets a confirmed `NOT_FOUND`. |
+| 2 | 1, 2, 4, 14 | `SAVED_IS_STORED`. No floodfill has stored the version that is `SAVED`. 86 seeds broke this rule. |
+| 5 | 5, 10 | `ONLY_LATEST_CALL_SIGNS`. A closed publication, and an ended registration, sign again. 18 seeds broke this rule. |
+
+Six more rules failed there, whose histories were not traced to bugs. Later steps have changed what each seed draws.
+
+Bug 1 is rare, and the default seeds would miss it. A first version, in which only crashes caused lapses, missed it in 125 seeds: a stopped host does not forget its version.
+
+## On the current code
+
+It found the bugs [190](bug-190-rejected-withdrawal-unregisters.md), [191](bug-191-rejected-update-replaces-publication.md), [192](bug-192-saved-widening-forgotten.md) and [193](bug-193-rejected-record-wins-tie.md)
+in over 2,000 seeds, during which the workload grew. It also showed that the simulator looped forever once a suspended process was killed.
+
+With those fixes, the seeds 4000 to 4349 and 5000 to 5274 had no violation. They checked 28,358 calls and 65,800 lookups. The only excuse was used 477 times: a call ended late because its router was paused.
+On a shared machine, a seed took 1 to 4 s once the JVM was warm, mostly for the routers' upkeep.
+
+The other excuses follow, and each is a documented limit. The last two were added after seeds had shown their cases.
+
+- The network has deleted another host's narrower record.
+- A router that has not seen the restriction has withdrawn the service.
+- Two hosts change the list or the key at once.
+- A host with an expiring key has superseded a primary with another key.
+- An overtaken change of the list had no lookup.
+
+## Corrections of the oracle
+
+| It flagged | Why that is right |
+|---|---|
+| An update that signs after the call of its publication's withdrawal | Calls take their turns, and the withdrawal supersedes it. |
+| A standby's rejected widening | The permission ends when a standby finds another host's live record. |
+| A standby's `UNAVAILABLE` without a fault | A later update had replaced the call. |
+| A lapse just before the end of a run | The host's own delegation had expired. |
+
+## Not covered
+
+Several services on one router, lost or restored disks, clock steps, hostile routers, watches, the HTTP layer and SQLite. The test repeats `Router`'s wiring of the hosting classes.
