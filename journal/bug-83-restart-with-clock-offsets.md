@@ -31,7 +31,7 @@ origin's drops that origin's new queries for d seconds after its start. Health d
 
 **Test.** `RestartWithClockOffsetsTest`, with both offsets. 100 seeds of each passed once.
 
-**Fix.** A replica allows for the origin's estimate: it drops a query only if that is older than the process by more than the slowest eighth of its peers are behind its median, at most by the skew.
+**Fix.** A replica allows for the origin's estimate: it drops a query only if that is older than the process by more than over an eighth of its peers are behind its median, at most by the skew.
 With equal clocks that is 0.
 
 **Failed attempt.** The first version took that eighth from the samples of the median, and failed 1 of 25 seeds at 25 s. Those samples leave out unverified peers beyond half of the skew, and after
@@ -39,4 +39,4 @@ a joint restart all are unverified, while the readers' medians are from before i
 
 **Rejected without a trial.** Origins could date their queries by the latest plausible median. One liar could then choose a router's date in a poll, and recognize it in its tunnels' queries (R12).
 
-**Cost.** Where clocks differ, or an eighth of a restarted replica's sample lie, it may answer a query a second time that its previous process answered within that difference.
+**Cost.** Where clocks differ, or over an eighth of a restarted replica's sample lie, it may answer a query a second time that its previous process answered within that difference.
