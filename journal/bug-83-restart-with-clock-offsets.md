@@ -31,7 +31,8 @@ origin's drops that origin's new queries for d seconds after its start. Health d
 
 **Test.** `RestartWithClockOffsetsTest`, with both offsets. 100 seeds of each passed once.
 
-**Fix.** A replica allows for the origin's estimate: it drops a query only if that is older than the process by more than over an eighth of its peers are behind its median, at most by the skew.
+**Fix.** A replica allows for the origin's estimate: it drops a query only if that is older than the process by more than the slowest eighth of its samples are behind its median, at most by the skew.
+Each round's slowest peer is left out.
 With equal clocks that is 0.
 
 **Failed attempt.** The first version took that eighth from the samples of the median, and failed 1 of 25 seeds at 25 s. Those samples leave out unverified peers beyond half of the skew, and after

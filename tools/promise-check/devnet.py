@@ -126,7 +126,7 @@ class Devnet:
                 path = Path(entry["data_dir"], "network.toml")
                 # Records of the first start are invalid under the new parameters.
                 RecordStore(path.parent).replace_databases(DATABASES, from_backup=False)
-                # Without the marker, the floodfills would wait for the lost records to expire.
+                # Without the marker, floodfills wait for the lost records to expire.
                 path.with_name("first-start").write_text(entry["key"])
                 period = f"{FAST_ROTATION_SECONDS}s"
                 update_toml(

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.probe;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -332,10 +333,14 @@ public final class ClockVerifier {
             if (sample.verified() || context.isOffsetTolerable(offsetMillis)) {
                 context.clockOffsets().addPollSample(offsetMillis);
             }
-            if (Math.abs(offsetMillis) <= getMaxSkewMillis()) {
-                context.clockOffsets().addToleratedSample(offsetMillis);
-            }
         }
+        // A round has each peer once. One slow clock moves no router's median, so it must not admit replayed queries.
+        comparison.samples().stream()
+                .map(sample -> sample.offsetMillis() + adjustmentMillis)
+                .filter(offsetMillis -> Math.abs(offsetMillis) <= getMaxSkewMillis())
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .forEach(context.clockOffsets()::addToleratedSample);
     }
 
     /** Draws from the roster, because the table depends on the clock. */

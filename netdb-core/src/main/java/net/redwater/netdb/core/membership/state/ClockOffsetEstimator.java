@@ -55,11 +55,11 @@ public final class ClockOffsetEstimator {
         return agreedOffsetMillis;
     }
 
-    /** Returns how far more than an eighth of the peers are behind the median. Fewer, or a single one, rarely move another router's median. */
+    /** Returns how far the slowest eighth of the peers are behind the median. Another router's median is rarely further behind. */
     public long getLagMillis() {
         return toleratedOffsets.stream()
                 .sorted(Comparator.reverseOrder())
-                .skip((toleratedOffsets.size() + 7) / 8)
+                .skip(toleratedOffsets.size() / 8)
                 .mapToLong(offsetMillis ->
                         Math.max(0, offsetMillis - getMedianMillis().orElse(0)))
                 .findFirst()
