@@ -14,3 +14,7 @@ By the code this lasts until about the signed expiry. With `"30s"` from the star
 the lapse from the signed expiry. `RecordProbe.toVersion` takes the refusal for a failed lookup, so the standby's later checks do not correct its takeover time.
 
 **Test.** `StandbyAfterShorterLifetimeTest`.
+
+**Fix.** A host counts a record as lapsed at the network's current lifetime, also if its lookup is refused for that reason.
+
+**Cost.** None.

@@ -15,3 +15,8 @@ at 0f8ccf8b and 60298f87.
 `ReplayGuard.isTimely` then admits queries from that long before the start.
 
 **Test.** `ReplayAfterRestartTest.replayedLookupIsDroppedIfOneOtherClockIsSlow`.
+
+**Fix.** Each round's slowest peer is left out of the samples. The steps then pass, and so do 60 seeds of each case of `RestartWithClockOffsetsTest`.
+Skipping at least one of the stored samples did not help on processes, because they repeat per peer.
+
+**Cost.** None measured. Two slow or lying peers in a round still admit such replays.

@@ -19,3 +19,7 @@ Every running floodfill reported "the network file has changed the routing keys"
 record needs only a subset of its routing keys, on the same replicas, so there is nothing to migrate.
 
 **Test.** `SmallerSkewTest.recordWithRunningReplicasIsFoundAfterTheSkewIsReduced`.
+
+**Fix.** Only a larger skew starts a migration.
+
+**Cost.** None.

@@ -136,14 +136,18 @@ final class RecordProbe {
     }
 
     /** {@code body} is null if this host cannot read it. */
-    private static Version createVersion(SignedRecord record, @Nullable RecordBody body) {
+    private Version createVersion(SignedRecord record, @Nullable RecordBody body) {
         RecordHeader header = record.getHeader();
+        // Readers refuse a record beyond the network's lifetime, which may have been shortened since it was signed.
+        long expiresAtMillis = Math.min(
+                header.expiresAtMillis(),
+                header.publishTimeMillis() + context.network().parameters().getLifetimeMillis(header.type()));
         long lapseAtMillis = body instanceof ServiceRecord service
                 ? service.entryPoints().stream()
-                        .mapToLong(entryPoint -> Math.min(entryPoint.expiresAtMillis(), header.expiresAtMillis()))
+                        .mapToLong(entryPoint -> Math.min(entryPoint.expiresAtMillis(), expiresAtMillis))
                         .max()
-                        .orElse(header.expiresAtMillis())
-                : header.expiresAtMillis();
+                        .orElse(expiresAtMillis)
+                : expiresAtMillis;
         return new Version(record.getStamp(), lapseAtMillis, lapseAtMillis - header.publishTimeMillis(), record);
     }
 
@@ -153,7 +157,17 @@ final class RecordProbe {
         }
         // A lookup saves the newest version before it ends (R2), also one that it does not return.
         VersionMemory.SeenVersion seen = versionSlot.getHighestVersion();
-        if (result instanceof OperationResult.NotFound || result.equals(ResultTimeCheck.EXPIRED_EARLY)) {
+        boolean outlived = readRecord != null
+                && result instanceof OperationResult.Unavailable
+                && !readRecord
+                        .getHeader()
+                        .isExpired(context.environment().clock().getWallTimeMillis())
+                && context.network()
+                        .parameters()
+                        .hasExceededLifetime(
+                                readRecord.getHeader(),
+                                context.environment().clock().getWallTimeMillis());
+        if (result instanceof OperationResult.NotFound || result.equals(ResultTimeCheck.EXPIRED_EARLY) || outlived) {
             return new Version(seen.stamp(), 0, 0, readRecord);
         }
         boolean unreadable = result instanceof OperationResult.Rejected rejected

@@ -14,7 +14,6 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A query from a tunnel is answered once, also if its target restarts (R13). */
@@ -26,7 +25,6 @@ class ReplayAfterRestartTest {
     private final List<SentDatagram> sentDatagrams = new ArrayList<>();
 
     @Test
-    @KnownIssue(bug = "203", failure = "answers to replayed lookups")
     void replayedLookupIsDroppedIfOneOtherClockIsSlow() {
         assertReplayedLookupsAreDropped(-25_000);
     }

@@ -29,6 +29,6 @@ class RestartHealthTest {
 
         assertThat(network.getTimeMillis() - startMillis)
                 .as("duration of a publish once all routers are healthy")
-                .isLessThan(1000);
+                .isLessThan(200);
     }
 }

@@ -13,7 +13,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A smaller {@code max_clock_skew} moves no record, so no key depends on the replicas of another. */
@@ -25,7 +24,6 @@ class SmallerSkewTest {
             SimulatedNetwork.builder().floodfillCount(FLOODFILL_COUNT).start();
 
     @Test
-    @KnownIssue(bug = "204", failure = "lookup of a record whose replicas run")
     void recordWithRunningReplicasIsFoundAfterTheSkewIsReduced() {
         assertFoundAfterRestart(50_000);
     }

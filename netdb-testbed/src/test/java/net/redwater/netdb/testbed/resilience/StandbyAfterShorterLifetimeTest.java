@@ -10,7 +10,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Readers stop returning a record after the current lifetime, so a standby must take over by then. */
@@ -18,7 +17,6 @@ class StandbyAfterShorterLifetimeTest {
     private static final long SHORTER_LIFETIME_MILLIS = 300_000;
 
     @Test
-    @KnownIssue(bug = "202", failure = "lookup after the shorter lifetime")
     void standbyReplacesARecordOfTheFormerLifetime() {
         SimulatedNetwork network =
                 SimulatedNetwork.builder().floodfillCount(4).relayCount(4).start();

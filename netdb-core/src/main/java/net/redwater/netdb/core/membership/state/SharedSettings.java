@@ -61,11 +61,13 @@ public record SharedSettings(List<Long> values) {
         return Checksums.computeCrc32c(encode());
     }
 
-    /** Returns whether a record that was signed under {@code other} needs the same routing keys under these settings (R3). */
+    /** Returns whether a record that was signed under {@code other} needs no further routing key under these settings (R3). */
     public boolean hasSameRoutingKeys(SharedSettings other) {
         return ROUTING_NAMES.stream()
                 .map(NAMES::indexOf)
-                .allMatch(index -> values.get(index).equals(other.values.get(index)));
+                .allMatch(index -> NAMES.get(index).equals("max_clock_skew")
+                        ? values.get(index) <= other.values.get(index)
+                        : values.get(index).equals(other.values.get(index)));
     }
 
     /** Returns a clause that names each setting in which {@code peerSettings} differ, with both values. */
