@@ -41,3 +41,5 @@ Both reproduce in `OutdatedTableTest`, as a `NOT_FOUND` for a saved record, and 
 | `bridgeThatMissedAStoreCompletesNoReadInTheOldTable` | Sides of 4 and 4, of which one gains 4 volunteers. The bridge misses a store and does not reconcile. | During a split, a save must also be one in the common table. |
 
 The second is narrow. In the first attempts the lookups succeeded, because tunnels crossed the bridge, or it had reconciled before the publish returned.
+Its design takes one condition in `Placement.isHandoverUnsafe`: members that were established during the split refuse every store in the groups that they have joined. It was not applied, because 3 such members and 2 silent ones
+in a group would fail publishes inside the availability promise, also after plain crashes. Publishers that count the common table as a second write table would not have that cost, but must learn it from the votes.

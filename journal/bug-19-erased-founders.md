@@ -48,5 +48,18 @@ The flag counts only if the later members would make a split. Fewer cannot serve
 **Cost.** A vote flag. If the later floodfills are gone for good and the founders do not remember their removal, routers that still list them need the founders to declare a recovery.
 
 **Not covered.** Founders that admit a volunteer before any holder reaches them, which takes a probation, stay a second network. They could recognize the older backup, but not whether its network
-or their own is the one to keep, and a former member could replay it. Founders that lose only `state.db` could learn of the growth from the ranges in `records.db`; that was not built.
-`OutdatedTableTest.foundersThatLostOnlyTheirStateDatabaseDenyNoSave` is expected to fail.
+or their own is the one to keep, and a former member could replay it.
+
+## Founders that keep `records.db`
+
+3 founders of 12 floodfills lost only `state.db` behind a partition. They confirmed a table of 3, and 48 of 48 saves of the other side were `NOT_FOUND` there.
+
+**Fix.** The sibling counts of the range in `records.db` bound the lost table's size from below. A founder for which that shows enough later members for a split takes no table from erased votes.
+It waits for a backup, for other votes, or for a recovery, and its health says so.
+
+**Tests.** `OutdatedTableTest.foundersThatLostOnlyTheirStateDatabaseDenyNoSave` and `foundersThatLostOnlyTheirStateDatabaseServeAlone`.
+
+**Cost.** If the later floodfills are gone for good, these founders need a recovery, as they would with their `state.db`. No format or message changes.
+
+**Not covered.** The counts are capped at 8 per bit, so the bound can miss the growth of a network with dozens of founders. Founders that have lost both databases still count the erased votes of the
+others, and 2 or 3 of them then give those a table. Storing the exact size, and flagging the votes, would close both; that changes the stored row and the protocol.

@@ -110,6 +110,13 @@ public final class FloodfillServer implements RequestHandler {
         return replica == null ? OptionalLong.empty() : replica.store.findLatestPublishTimeMillis();
     }
 
+    /** Returns a lower bound of the size of the latest table that the record store has followed, or 0 if it has followed none. */
+    public int getMinTableSize() {
+        return replica == null || replica.state.ranges.isEmpty()
+                ? 0
+                : replica.state.ranges.get(0).getMinTableSize();
+    }
+
     /** Returns why the floodfill refuses lookups or stores for some of its keys, as a sentence for its operator. */
     public @Nullable String findProblem() {
         if (replica == null) {
@@ -186,6 +193,7 @@ public final class FloodfillServer implements RequestHandler {
         RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
         return new Replica(
                 store,
+                state,
                 placement,
                 readinessTracker,
                 migration,
@@ -210,6 +218,7 @@ public final class FloodfillServer implements RequestHandler {
 
     private record Replica(
             RecordStore store,
+            ReplicaState state,
             Placement placement,
             ReadinessTracker readinessTracker,
             RecordMigration migration,

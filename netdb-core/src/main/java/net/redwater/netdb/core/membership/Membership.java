@@ -156,6 +156,11 @@ public final class Membership implements MembershipView, RequestHandler {
         local.recordRestart();
     }
 
+    /** Declares that this floodfill's last table before the start had at least {@code minTableSize} members, which a lost roster does not show. */
+    public void recordFormerTableSize(int minTableSize) {
+        local.recordFormerTableSize(minTableSize);
+    }
+
     /** Tells the routers that poll this one that it has restarted with an empty record store. */
     public void reportRecordLoss() {
         server.reportRecordLoss();
@@ -245,6 +250,9 @@ public final class Membership implements MembershipView, RequestHandler {
         if (!local.lacksTable() && local.hasLostMembers()) {
             return "The network file's recovery is ignored, because the floodfill table has fewer than "
                     + NetworkRecovery.MIN_SURVIVOR_COUNT + " of its survivors.";
+        }
+        if (local.hasLostLaterMembers()) {
+            return "This founder has lost the floodfill table, and waits for a later floodfill. If all of them are gone for good, declare a recovery.";
         }
         NetworkRecovery recovery = context.network().recovery();
         if (recovery != null

@@ -158,6 +158,7 @@ public final class RouterNode {
         }
         membership.start();
         floodfillServer.start(isFirstStart);
+        membership.recordFormerTableSize(floodfillServer.getMinTableSize());
         OptionalLong storedTimeMillis = floodfillServer.findLatestPublishTimeMillis();
         storedTimeMillis.ifPresent(clock::recordStoredTime);
         if (!isFirstStart && storedTimeMillis.isEmpty()) {

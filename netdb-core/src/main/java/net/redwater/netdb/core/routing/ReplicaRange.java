@@ -48,6 +48,18 @@ public final class ReplicaRange {
         return siblingCountsByGroup.isEmpty();
     }
 
+    /** Returns a lower bound of the size of the table that gave this range. Sibling counts are capped, so it is exact up to 9. */
+    public int getMinTableSize() {
+        if (isEmpty()) {
+            return 0;
+        }
+        byte[] siblingCounts = siblingCountsByGroup.get(0);
+        return 1
+                + IntStream.range(0, siblingCounts.length)
+                        .map(depth -> siblingCounts[depth] & 0xff)
+                        .sum();
+    }
+
     public boolean contains(RoutingKey routingKey) {
         return containsAny(routingKey.position(), -1L);
     }

@@ -20,6 +20,8 @@ import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -30,6 +32,9 @@ import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lookups by a reader whose floodfills keep a table that the publisher's side has replaced. */
 class OutdatedTableTest {
@@ -146,23 +151,64 @@ class OutdatedTableTest {
         assertSaveNotDenied(network, network.getRouter(23), network.getRouter(12));
     }
 
-    @Test
-    @KnownIssue(bug = "19", failure = DENIED_LOOKUP)
-    void foundersThatLostOnlyTheirStateDatabaseDenyNoSave() {
-        SimulatedNetwork network = startNetwork(3);
-        List<SimulatedRouter> volunteers = addVolunteers(network, 9);
-        volunteers.forEach(SimulatedRouter::start);
-        awaitTableSize(network, network.getRouters(), 12);
-        network.advanceTime(70_000);
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void foundersThatLostOnlyTheirStateDatabaseDenyNoSave(int laterCount) {
+        SimulatedNetwork network = startGrownNetwork(laterCount);
+        ServiceIdentity service = network.createService();
+        ServiceRecord record = network.createRecord();
         List<SimulatedRouter> founderSide = getRouters(network, 0, 9);
         network.partitionRouters(founderSide);
 
-        stateDatabaseLost = true;
-        founderSide.forEach(SimulatedRouter::start);
-        stateDatabaseLost = false;
-        network.advanceTime(120_000);
+        restartWithoutStateDatabase(founderSide);
+        network.advanceTime(60_000);
+        // The evidence of the growth must outlast a further restart.
+        restartWithoutStateDatabase(founderSide);
+        network.advanceTime(60_000);
+        DirectoryAssertions.assertSaved(network.getRouter(14), service, record);
 
-        assertSaveNotDenied(network, network.getRouter(14), network.getRouter(3));
+        assertThat(network.getRouter(3).lookup(service.address()).getStatus())
+                .as("lookup beside the founders")
+                .isEqualTo(OperationResult.Status.UNAVAILABLE);
+        assertThat(network.getRouter(0).getNode().getStatus().problems())
+                .anyMatch(problem -> problem.contains("waits for a later floodfill"));
+
+        network.removePartitions();
+        awaitTableSize(network, network.getRouters(), 3 + laterCount);
+        network.runUntilHealthy();
+        DirectoryAssertions.assertFound(network.getRouter(3), service, record);
+    }
+
+    /** The founders of a network that never grew, or whose later floodfills make no split, need no operator. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "9, true"})
+    void foundersThatLostOnlyTheirStateDatabaseServeAlone(int laterCount, boolean declaresRecovery) {
+        SimulatedNetwork network = startGrownNetwork(laterCount);
+        getRouters(network, 15, 15 + laterCount).forEach(SimulatedRouter::crash);
+        List<SimulatedRouter> founders = getRouters(network, 0, 3);
+        NetworkDefinition definition =
+                declaresRecovery ? ShrinkingTableTest.declareRecovery(network, founders) : network.getDefinition();
+
+        stateDatabaseLost = true;
+        getRouters(network, 0, 15).forEach(router -> router.start(definition));
+        awaitServiceRetention(network);
+
+        DirectoryAssertions.assertSaved(network.getRouter(3), network.createService(), network.createRecord());
+    }
+
+    private void restartWithoutStateDatabase(List<SimulatedRouter> routers) {
+        stateDatabaseLost = true;
+        routers.forEach(SimulatedRouter::start);
+        stateDatabaseLost = false;
+    }
+
+    /** Returns a network of 3 founders and 12 relays that has gained {@code laterCount} floodfills. */
+    private SimulatedNetwork startGrownNetwork(int laterCount) {
+        SimulatedNetwork network = startNetwork(3);
+        addVolunteers(network, laterCount).forEach(SimulatedRouter::start);
+        awaitTableSize(network, network.getRouters(), 3 + laterCount);
+        network.advanceTime(70_000);
+        return network;
     }
 
     private static void assertSaveNotDenied(

@@ -61,22 +61,27 @@ class ShrinkingTableTest {
         List<SimulatedRouter> founders = network.getRouters().subList(0, 3);
         addFloodfills(network, 4).forEach(SimulatedRouter::crash);
         network.advanceTime(30_000);
-        NetworkDefinition original = network.getDefinition();
-        NetworkDefinition recovered = new NetworkDefinition(
-                original.parameters(),
-                original.epochSchedule(),
-                original.founders(),
-                founders.stream().map(SimulatedRouter::getContact).toList(),
-                new NetworkRecovery(
-                        network.getTimeMillis(),
-                        founders.stream()
-                                .map(router -> router.getIdentity().key())
-                                .collect(Collectors.toSet())));
+        NetworkDefinition recovered = declareRecovery(network, founders);
 
         founders.forEach(router -> router.start(recovered));
         network.advanceTime(180_000);
 
         assertThat(publishNewService(network)).as("publish after the recovery").isEqualTo(OperationResult.Status.SAVED);
+    }
+
+    /** Returns the network file with a recovery at the current time. */
+    static NetworkDefinition declareRecovery(SimulatedNetwork network, List<SimulatedRouter> survivors) {
+        NetworkDefinition original = network.getDefinition();
+        return new NetworkDefinition(
+                original.parameters(),
+                original.epochSchedule(),
+                original.founders(),
+                survivors.stream().map(SimulatedRouter::getContact).toList(),
+                new NetworkRecovery(
+                        network.getTimeMillis(),
+                        survivors.stream()
+                                .map(router -> router.getIdentity().key())
+                                .collect(Collectors.toSet())));
     }
 
     private static OperationResult.Status publishNewService(SimulatedNetwork network) {

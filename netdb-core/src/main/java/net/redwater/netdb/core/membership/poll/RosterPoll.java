@@ -141,7 +141,7 @@ public final class RosterPoll {
     /** Whether this router has a table, and its roster is no longer that of the founders. */
     private final boolean hasChangedRoster;
 
-    /** Whether the votes of erased floodfills may decide. They give a first table only to a founder that has waited for a backup. */
+    /** Whether the votes of erased floodfills may decide. They give a first table only to a founder that has waited for a backup, and knows of no later members. */
     private final boolean acceptsErasedVotes;
 
     private final boolean isRestored;
@@ -179,7 +179,8 @@ public final class RosterPoll {
         hasChangedRoster = !local.lacksTable() && !local.getRoster().equals(context.getFounders());
         this.hasBackup = hasBackup;
         boolean expectsBackup = local.getBackupTimeoutLeftMillis() > 0;
-        acceptsErasedVotes = !local.lacksTable() || (context.isFounder(context.getOwnPosition()) && !expectsBackup);
+        acceptsErasedVotes = !local.lacksTable()
+                || (context.isFounder(context.getOwnPosition()) && !expectsBackup && !local.hasLostLaterMembers());
         isRestored = local.getOrigin() == LocalRoster.Origin.BACKUP;
         awaitsBackups = expectsBackup && isRestored;
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;

@@ -72,6 +72,7 @@ public final class LocalRoster {
 
     private long backupDeadlineMillis = Long.MIN_VALUE / 2;
     private int restoreCount;
+    private int minFormerTableSize;
     private boolean hasRunBefore;
     private boolean disputeCounted;
     private boolean freshlyConfirmed;
@@ -144,6 +145,20 @@ public final class LocalRoster {
     /** Returns whether this router has run before, and has neither stored nor polled a roster. */
     public boolean isErased() {
         return origin == Origin.BACKUP || (hasRunBefore && lacksTable());
+    }
+
+    public void recordFormerTableSize(int minTableSize) {
+        minFormerTableSize = minTableSize;
+    }
+
+    /** Returns whether this founder has lost a roster whose later members may be the other side of a split, and no recovery removes them. */
+    public boolean hasLostLaterMembers() {
+        int laterCount = minFormerTableSize - context.getFounders().size();
+        return lacksTable()
+                && context.isFounder(context.getOwnPosition())
+                && context.network().recovery() == null
+                && laterCount > 0
+                && new TableReachability(minFormerTableSize, laterCount).isSplit();
     }
 
     /** Replaces a roster that has lost its later members, and revokes its confirmations. */
