@@ -18,7 +18,7 @@ record CounterQuery(long requesterPosition, WriteToken token) {
     }
 
     byte[] encode() {
-        ByteWriter writer = RequestType.COUNTER.createWriter().writeLong(requesterPosition);
+        ByteWriter writer = RequestType.WRITE_COUNT.createWriter().writeLong(requesterPosition);
         token.write(writer);
         return writer.toByteArray();
     }

@@ -32,7 +32,7 @@ public final class FloodfillServer implements RequestHandler {
             RequestType.RETIREMENT,
             RequestType.RECONCILE,
             RequestType.FETCH,
-            RequestType.COUNTER,
+            RequestType.WRITE_COUNT,
             RequestType.MIGRATION,
             RequestType.ATTEST,
             RequestType.PROXY);
@@ -93,7 +93,7 @@ public final class FloodfillServer implements RequestHandler {
             case RETIREMENT -> replica.retirementServer.handleOffer(request);
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
-            case COUNTER -> replica.counterHandler.handleRequest(request);
+            case WRITE_COUNT -> replica.counterHandler.handleRequest(request);
             case MIGRATION -> replica.migration.handleRequest(request);
             default ->
                 throw new IllegalArgumentException("request type is " + type + ", expected one of " + REQUEST_TYPES);

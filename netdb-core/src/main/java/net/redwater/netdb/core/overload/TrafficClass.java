@@ -41,7 +41,7 @@ public enum TrafficClass {
             case STORE -> STORE;
             case ATTEST -> ATTESTATION;
             case PROXY -> PROXY;
-            case FLOOD, RETIREMENT, RECONCILE, FETCH, COUNTER, MIGRATION -> REPLICATION;
+            case FLOOD, RETIREMENT, RECONCILE, FETCH, WRITE_COUNT, MIGRATION -> REPLICATION;
             default -> hasAttachment ? DOWNLOAD : CONTROL;
         };
     }

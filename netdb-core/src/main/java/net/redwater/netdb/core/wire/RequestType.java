@@ -13,7 +13,7 @@ public enum RequestType {
     ATTEST(6),
     PROXY(7),
     RETIREMENT(8),
-    COUNTER(9),
+    WRITE_COUNT(9),
 
     MIGRATION(15),
     // Membership: 16 to 31.
@@ -68,7 +68,7 @@ public enum RequestType {
                 || this == RECONCILE
                 || this == FETCH
                 || this == ATTEST
-                || this == COUNTER
+                || this == WRITE_COUNT
                 || this == MIGRATION
                 || this == RETIREMENT
                 || this == DIAL_BACK_FORWARD;
