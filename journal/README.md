@@ -145,6 +145,7 @@ each decision; [docs](../docs) has the current ones.
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)
 - [Keeping CI's result a function of the commit](intermittent-tests.md)
 - [Testing an upgrade on the files of release 0.1.0](upgrade-fixture.md)
+- [Random histories of the hosting code](hosting-model.md)
 
 ## Bugs
 
@@ -274,3 +275,20 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 164: No alert fires for a floodfill whose every commit takes over 10 s](bug-164-slow-floodfill-no-alert.md)
 - [Bug 165: A router is healthy while its disk stalls in the purge after a withdrawal](bug-165-stalled-purge-healthy.md)
 - [Bug 166: The first start after an upgrade fails on a full disk, and its services lapse](bug-166-upgrade-on-full-disk.md)
+- [Bug 170: a public relay stays unhealthy long after a partition from the other relays](bug-170-relay-unhealthy-after-partition.md)
+- [Bug 171: a watch's blocked close callback hangs `Router.close`](bug-171-close-callback-blocks-router-close.md)
+- [Bug 172: a router stays unhealthy for over a minute after an outage, although its last lookup succeeded](bug-172-unhealthy-after-outage.md)
+- [Bug 173: a router is healthy while a quarter of its lookups fail, if their callers set a timeout](bug-173-timed-out-lookups-healthy.md)
+- [Bug 180: a retirement kept a host with a full disk from resuming](bug-180-retirement-blocks-resume.md)
+- [Bug 181: a withdrawal on a replaced standby hid the primary's record](bug-181-blocked-standby-withdraws.md)
+- [Bug 182: a withdrawal after a lapse made an unchanged list REJECTED](bug-182-withdrawal-after-lapse-blocks-host.md)
+- [Bug 183: an outdated retirement restricted a service that had been made public](bug-183-superseded-retirement-restricts.md)
+- [Bug 190: a REJECTED withdrawal had erased the registration](bug-190-rejected-withdrawal-unregisters.md)
+- [Bug 191: a REJECTED update of a publication took its service down](bug-191-rejected-update-replaces-publication.md)
+- [Bug 192: a host forgot a saved widening, refused its own list and let the service lapse](bug-192-saved-widening-forgotten.md)
+- [Bug 193: a REJECTED publish took effect](bug-193-rejected-record-wins-tie.md)
+- [Bug 200: slow disks failed publishes](bug-200-slow-commits-fail-publishes.md)
+- [Bug 201: founders that 0.1.0 created, and that never ran, waited for a retention](bug-201-founders-without-a-marker.md)
+- [Bug 202: after `service_lifetime` is shortened, a standby does not take over](bug-202-standby-after-shorter-lifetime.md)
+- [Bug 203: with one slow clock among its peers, a restarted floodfill answers replayed lookups](bug-203-replay-after-restart.md)
+- [Bug 204: after `max_clock_skew` is reduced, absent replicas of some keys fail the lookups of all](bug-204-smaller-skew-blocks-network.md)
