@@ -4,18 +4,18 @@
 
 **Cause.** Only floodfills that had seen the removal knew its age. The newcomers refused it, and they were the majority.
 
-**Fix.** A floodfill that opted in during the last 2 days asks those that were established by then (`AgeVerifier`). It has taken every other age from the majority of that table too.
+**Fix.** A new floodfill downloads the removed members from the majority of the table (`FormerMemberDownload`). The first fix asked the older floodfills when an age was claimed, which was [bug 210](bug-210-liars-grant-age.md).
 
 | Option | Why not |
 |---|---|
 | Newcomers abstain | The older floodfills' listing would be outvoted in every poll. |
-| Ask a random sample | A Sybil could repeat its announcement until each floodfill has drawn mostly liars. |
+| Ask a random sample for each claim | A Sybil could repeat its announcement until each floodfill has drawn mostly liars. |
 | Ask only the older ones that are still listed | The liars that stay would become their majority. |
 
 None of these was built.
 
 **Tests.** `JoinTest.removedFloodfillReturnsWithItsAgeAfterMostOthersHaveJoined`, `removedFloodfillReturnsWithItsAgeFromItsIdentityAloneAfterTwoWavesOfVolunteers` and `falseAgeFromAMinorityOfTheOlderFloodfillsIsRefusedAndBlocksNoOne`.
 
-**Cost.** Up to 30 requests a second from a floodfill in its first 2 days, if live routers keep claiming unknown ages.
+**Cost.** That of the download, in bug 210.
 
-**Not covered.** The age is still lost if half of the older floodfills have left too.
+**Not covered.** The age is still lost if half of the table has lost its disks since the removal.

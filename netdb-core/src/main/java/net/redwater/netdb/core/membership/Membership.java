@@ -402,6 +402,8 @@ public final class Membership implements MembershipView, RequestHandler {
                 dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
             case CHECK_LOSS -> dispatchToMaintainer(request, active -> active.handleLossCheck(request, reader));
             case GET_AGE -> dispatchToMaintainer(request, active -> active.handleAgeQuery(request, reader));
+            case GET_FORMER_MEMBERS ->
+                dispatchToMaintainer(request, active -> active.handleFormerMembersRequest(request, reader));
             case ANNOUNCE -> dispatchToMaintainer(request, active -> active.handleAnnouncement(request, reader));
             case PROBE_INDIRECTLY ->
                 dispatchToMaintainer(

@@ -3,13 +3,16 @@ package net.redwater.netdb.core.membership;
 import static net.redwater.netdb.core.membership.MembershipCluster.ESTABLISHMENT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import org.junit.jupiter.api.Test;
 
@@ -229,6 +232,102 @@ class JoinTest {
 
         cluster.waitForAgreement(21, ESTABLISHMENT_MILLIS + 70_000);
         assertThat(observer.findEntry(volunteer).optInTimeMillis()).isGreaterThan(wallMillis + 2000);
+    }
+
+    @Test
+    void removedFloodfillReturnsWithItsAgeIfTheRemovedMembersFillSeveralPages() {
+        MembershipRouter floodfill = establishFloodfill();
+        assertReturnsWithItsAge(floodfill, () -> {
+            for (MembershipRouter founder : cluster.getRouters(0, 8)) {
+                founder.crash();
+                for (long index = 0; index < 120; index++) {
+                    // The first positions, so that the returning floodfill is on the third page.
+                    storeFormerMember(founder, createEntryAt(floodfill, index));
+                }
+                founder.restart();
+                cluster.advanceTime(10_000);
+            }
+            establishVolunteers(24, 32);
+        });
+    }
+
+    @Test
+    void olderFloodfillsThatAreAMinorityOfTheTableGrantNoAge() {
+        establishVolunteers(16, 24);
+        assertFalseAgeIsRefused(cluster.getRouters(0, 6), 24);
+    }
+
+    @Test
+    void liarsGrantNoAgeAfterTheOtherOlderFloodfillsWereReadmitted() {
+        establishVolunteers(8, 16);
+        for (int index = 2; index < 8; index += 3) {
+            List<MembershipRouter> readmitted = cluster.getRouters(index, index + 3);
+            readmitted.forEach(MembershipRouter::crash);
+            cluster.waitForAgreement(13, 110_000);
+            readmitted.forEach(MembershipRouter::restart);
+            cluster.waitForAgreement(16, MembershipCluster.RETURN_MILLIS + 10_000);
+        }
+        assertFalseAgeIsRefused(cluster.getRouters(0, 2), 16);
+    }
+
+    @Test
+    void newFloodfillsTakeNoAgeFromAMinorityOfTheTable() {
+        MembershipRouter sybil = cluster.addRouter();
+        storeFalseAge(cluster.getRouters(0, 3), sybil);
+        establishVolunteers(16, 24);
+        assertStartsANewProbation(sybil, 24);
+    }
+
+    private void establishVolunteers(int volunteerCount, int tableSize) {
+        IntStream.range(0, volunteerCount)
+                .forEach(index -> cluster.addRouter().start().optIn());
+        cluster.waitForAgreement(tableSize, ESTABLISHMENT_MILLIS + 10_000);
+    }
+
+    private void assertFalseAgeIsRefused(List<MembershipRouter> liars, int tableSize) {
+        MembershipRouter sybil = cluster.addRouter();
+        storeFalseAge(liars, sybil);
+        assertStartsANewProbation(sybil, tableSize);
+    }
+
+    private void storeFalseAge(List<MembershipRouter> liars, MembershipRouter sybil) {
+        long falseMillis = cluster.getWallMillis() - 1_000_000_000;
+        for (MembershipRouter liar : liars) {
+            liar.crash();
+            storeFormerMember(liar, new Member(new Floodfill(sybil.getContact(), falseMillis), falseMillis));
+            liar.restart();
+            cluster.advanceTime(10_000);
+        }
+    }
+
+    private void assertStartsANewProbation(MembershipRouter sybil, int tableSize) {
+        long startMillis = cluster.getWallMillis();
+
+        sybil.start(Membership::recordRestart).optIn();
+
+        cluster.waitForAgreement(tableSize + 1, ESTABLISHMENT_MILLIS + 70_000);
+        assertThat(observer.findEntry(sybil).optInTimeMillis()).isGreaterThanOrEqualTo(startMillis);
+    }
+
+    private void storeFormerMember(MembershipRouter router, Member member) {
+        router.getStoredRows()
+                .put(
+                        new ByteWriter()
+                                .writeU8('f')
+                                .writeLong(member.getPosition())
+                                .toByteArray(),
+                        member.write(new ByteWriter())
+                                .writeLong(cluster.getWallMillis())
+                                .toByteArray());
+    }
+
+    /** Returns an entry with the contact of {@code router}, except for the first 8 bytes of its key. */
+    private static Member createEntryAt(MembershipRouter router, long position) {
+        byte[] bytes = new Member(new Floodfill(router.getContact(), 1000), 1000)
+                .write(new ByteWriter())
+                .toByteArray();
+        ByteBuffer.wrap(bytes).putLong(position);
+        return Member.read(new ByteReader(bytes));
     }
 
     private void assertReturnsWithItsAge(MembershipRouter floodfill, Runnable afterRemoval) {

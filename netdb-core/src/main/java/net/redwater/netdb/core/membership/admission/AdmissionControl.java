@@ -29,7 +29,6 @@ public final class AdmissionControl {
 
     private final MembershipContext context;
     private final AdmissionPolicy policy;
-    private final AgeVerifier ageVerifier;
     private final CandidateRegistry candidates;
     private final Prober prober;
     private final Set<Long> probedMemberIds = new HashSet<>();
@@ -41,12 +40,7 @@ public final class AdmissionControl {
     private final Map<Long, Contact> unknownAgeContacts = new BoundedMap<>(MAX_UNKNOWN_AGE_COUNT);
 
     public AdmissionControl(
-            MembershipContext context,
-            AdmissionPolicy policy,
-            AgeVerifier ageVerifier,
-            CandidateRegistry candidates,
-            Prober prober) {
-        this.ageVerifier = ageVerifier;
+            MembershipContext context, AdmissionPolicy policy, CandidateRegistry candidates, Prober prober) {
         this.context = context;
         this.policy = policy;
         this.candidates = candidates;
@@ -77,11 +71,10 @@ public final class AdmissionControl {
         }
         Contact contact = announcement.member().getContact();
         if (verdict == AdmissionVerdict.UNKNOWN_AGE
-                && (ageVerifier.mayHaveMissedRemoval(announcement.member())
-                        || !contact.equals(unknownAgeContacts.get(contact.getPosition())))
+                && !contact.equals(unknownAgeContacts.get(contact.getPosition()))
                 && hasProbeSlot(source)
                 && isAuthentic(announcement)) {
-            probeAnnouncer(announcement, source, () -> handleUnknownAge(announcement));
+            probeAnnouncer(announcement, source, () -> unknownAgeContacts.put(contact.getPosition(), contact));
         }
         return verdict;
     }
@@ -96,21 +89,6 @@ public final class AdmissionControl {
                         .min());
     }
 
-    /** Runs when the announcer has answered the probe. Its announcement holds a probe slot until the witnesses have replied too. */
-    private void handleUnknownAge(Announcement announcement) {
-        Member member = announcement.member();
-        unknownAgeContacts.put(member.getPosition(), member.getContact());
-        if (ageVerifier.mayHaveMissedRemoval(member)) {
-            probedMemberIds.add(announcement.memberId());
-            ageVerifier.verifyAge(member, verified -> {
-                probedMemberIds.remove(announcement.memberId());
-                if (verified && policy.evaluateMember(member, true) == AdmissionVerdict.PROBING) {
-                    addCandidate(announcement);
-                }
-            });
-        }
-    }
-
     private void addCandidate(Announcement announcement) {
         if (candidates.hasCapacityFor(announcement.member())) {
             candidates.addCandidate(announcement);
@@ -123,7 +101,7 @@ public final class AdmissionControl {
                 .isPermitted(announcement.member().getContact().endpoint())) {
             return AdmissionVerdict.INVALID;
         }
-        AdmissionVerdict verdict = policy.evaluateMember(announcement.member(), false);
+        AdmissionVerdict verdict = policy.evaluateMember(announcement.member());
         if (verdict != AdmissionVerdict.PROBING) {
             return verdict;
         }

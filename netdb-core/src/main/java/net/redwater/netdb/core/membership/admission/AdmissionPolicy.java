@@ -29,12 +29,8 @@ public final class AdmissionPolicy {
         founders = context.getFounders();
     }
 
-    /**
-     * Returns the final verdict on {@code member}, or {@code PROBING} if it depends on a signature and a probe.
-     *
-     * @param ageVerified whether an {@link AgeVerifier} has confirmed the opt-in time
-     */
-    AdmissionVerdict evaluateMember(Member member, boolean ageVerified) {
+    /** Returns the final verdict on {@code member}, or {@code PROBING} if it depends on a signature and a probe. */
+    AdmissionVerdict evaluateMember(Member member) {
         Member listed = local.getRoster().findMember(member.getPosition());
         Member candidate = candidates.findMember(member.getPosition());
         if (member.equals(candidate) || (candidate == null && member.equals(listed))) {
@@ -46,7 +42,7 @@ public final class AdmissionPolicy {
         if (member.hasSameTimes(listed)) {
             return AdmissionVerdict.PROBING;
         }
-        OptionalLong probationEnd = findProbationEnd(member, ageVerified);
+        OptionalLong probationEnd = findProbationEnd(member);
         if (probationEnd.isEmpty()) {
             return AdmissionVerdict.UNKNOWN_AGE;
         }
@@ -56,7 +52,7 @@ public final class AdmissionPolicy {
     }
 
     /** Returns the earliest activation that the claimed opt-in time allows, or nothing if that time is not credible. */
-    private OptionalLong findProbationEnd(Member member, boolean ageVerified) {
+    private OptionalLong findProbationEnd(Member member) {
         long endMillis = member.getOptInMillis() + context.getParameters().probationMillis();
         for (Member known : findKnownEntries(member.getKey())) {
             if (known.getOptInMillis() == member.getOptInMillis()) {
@@ -64,7 +60,7 @@ public final class AdmissionPolicy {
             }
         }
         boolean aboutNow = Math.abs(context.getWallMillis() - member.getOptInMillis()) <= getToleranceMillis();
-        return aboutNow || ageVerified ? OptionalLong.of(endMillis) : OptionalLong.empty();
+        return aboutNow ? OptionalLong.of(endMillis) : OptionalLong.empty();
     }
 
     /** Returns the entries of {@code routerKey} whose times this floodfill has verified. */

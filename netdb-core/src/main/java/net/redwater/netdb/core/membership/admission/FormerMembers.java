@@ -1,13 +1,19 @@
 package net.redwater.netdb.core.membership.admission;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -18,22 +24,25 @@ public final class FormerMembers {
     static final long RETENTION_MILLIS = Duration.ofDays(2).toMillis();
     private static final int MAX_COUNT = 16_384;
 
-    private record FormerMember(Member member, long removalWallMillis) {
-        static FormerMember decode(byte[] bytes) {
-            ByteReader reader = new ByteReader(bytes);
+    /** So many entries with IPv6 endpoints fit into an attachment. */
+    private static final int MAX_PAGE_ENTRY_COUNT = 50;
+
+    record FormerMember(Member member, long removalWallMillis) {
+        static FormerMember read(ByteReader reader) {
             return new FormerMember(Member.read(reader), Member.readTime(reader));
         }
 
-        byte[] encode() {
-            return member.write(new ByteWriter()).writeLong(removalWallMillis).toByteArray();
+        ByteWriter write(ByteWriter writer) {
+            return member.write(writer).writeLong(removalWallMillis);
         }
     }
 
     private final MembershipContext context;
     private final MembershipStore store;
-
-    /** In order of removal. */
-    private final Map<Long, FormerMember> byPosition = new LinkedHashMap<>();
+    private final NavigableMap<Long, FormerMember> byPosition = new TreeMap<>(Long::compareUnsigned);
+    private final NavigableSet<FormerMember> byRemovalTime =
+            new TreeSet<>(Comparator.comparingLong(FormerMember::removalWallMillis)
+                    .thenComparingLong(former -> former.member().getPosition()));
 
     public FormerMembers(MembershipContext context, MembershipStore store) {
         this.context = context;
@@ -41,17 +50,47 @@ public final class FormerMembers {
     }
 
     public void load() {
-        store.load(MembershipStore.RowKind.FORMER_MEMBER, FormerMember::decode).stream()
-                .sorted(Comparator.comparingLong(FormerMember::removalWallMillis))
-                .forEach(former -> byPosition.put(former.member().getPosition(), former));
+        store.load(MembershipStore.RowKind.FORMER_MEMBER, bytes -> FormerMember.read(new ByteReader(bytes)))
+                .forEach(this::indexEntry);
     }
 
     public void addMember(Member member) {
-        FormerMember former = new FormerMember(member, context.getWallMillis());
-        byPosition.remove(member.getPosition());
-        byPosition.put(member.getPosition(), former);
-        store.put(MembershipStore.RowKind.FORMER_MEMBER, member.getPosition(), former.encode());
+        putEntry(new FormerMember(member, context.getWallMillis()));
+    }
+
+    /** Answers {@code GET_FORMER_MEMBERS} with the first entries from the requested position on. */
+    public void handlePageRequest(IncomingRequest request, ByteReader reader) {
+        long startPosition = reader.readLong();
+        reader.requireEnd();
         evictOldest();
+        ByteWriter page = new ByteWriter();
+        int entryCount = 0;
+        for (FormerMember former : byPosition.tailMap(startPosition).values()) {
+            former.write(page);
+            if (++entryCount == MAX_PAGE_ENTRY_COUNT) {
+                break;
+            }
+        }
+        request.reply(new byte[] {(byte) entryCount}, entryCount == 0 ? null : page.toByteArray());
+    }
+
+    /** A refusal is malformed, and so is a reply whose attachment has not arrived. */
+    static List<FormerMember> decodePage(Response.Reply reply) {
+        int entryCount = new ByteReader(reply.payload()).readBoundedU8("entry count", MAX_PAGE_ENTRY_COUNT);
+        ByteReader reader =
+                new ByteReader(Objects.requireNonNullElse(reply.attachment(), MembershipMessage.EMPTY_PAYLOAD));
+        List<FormerMember> page = new ArrayList<>(entryCount);
+        while (page.size() < entryCount) {
+            page.add(FormerMember.read(reader));
+        }
+        reader.requireEnd();
+        return page;
+    }
+
+    void addIfAbsent(FormerMember former) {
+        if (findMember(former.member().getPosition()) == null) {
+            putEntry(former);
+        }
     }
 
     @Nullable
@@ -61,19 +100,32 @@ public final class FormerMembers {
         return former == null ? null : former.member();
     }
 
-    List<Member> getMembers() {
-        return byPosition.values().stream().map(FormerMember::member).toList();
+    private void putEntry(FormerMember former) {
+        indexEntry(former);
+        store.put(
+                MembershipStore.RowKind.FORMER_MEMBER,
+                former.member().getPosition(),
+                former.write(new ByteWriter()).toByteArray());
+        evictOldest();
+    }
+
+    private void indexEntry(FormerMember former) {
+        FormerMember previous = byPosition.put(former.member().getPosition(), former);
+        if (previous != null) {
+            byRemovalTime.remove(previous);
+        }
+        byRemovalTime.add(former);
     }
 
     private void evictOldest() {
-        Iterator<FormerMember> iterator = byPosition.values().iterator();
-        while (iterator.hasNext()) {
-            FormerMember oldest = iterator.next();
+        while (!byRemovalTime.isEmpty()) {
+            FormerMember oldest = byRemovalTime.first();
             if (byPosition.size() <= MAX_COUNT
                     && context.getWallMillis() - oldest.removalWallMillis() <= RETENTION_MILLIS) {
                 return;
             }
-            iterator.remove();
+            byRemovalTime.remove(oldest);
+            byPosition.remove(oldest.member().getPosition());
             store.delete(MembershipStore.RowKind.FORMER_MEMBER, oldest.member().getPosition());
         }
     }

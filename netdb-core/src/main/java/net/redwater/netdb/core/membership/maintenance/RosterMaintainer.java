@@ -10,9 +10,9 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.admission.AdmissionControl;
 import net.redwater.netdb.core.membership.admission.AdmissionPolicy;
 import net.redwater.netdb.core.membership.admission.AdmissionVerdict;
-import net.redwater.netdb.core.membership.admission.AgeVerifier;
 import net.redwater.netdb.core.membership.admission.CandidateRegistry;
 import net.redwater.netdb.core.membership.admission.Enrollment;
+import net.redwater.netdb.core.membership.admission.FormerMemberDownload;
 import net.redwater.netdb.core.membership.admission.FormerMembers;
 import net.redwater.netdb.core.membership.backup.BackupHolder;
 import net.redwater.netdb.core.membership.poll.RosterRefresher;
@@ -76,6 +76,7 @@ public final class RosterMaintainer {
     private final ListingMonitor listingMonitor;
     private final PartitionRecovery partitionRecovery;
     private final FormerMembers formerMembers;
+    private final FormerMemberDownload formerMemberDownload;
     private final CandidateRegistry candidates;
     private final AdmissionControl admission;
     private final GossipExchange gossip;
@@ -122,13 +123,10 @@ public final class RosterMaintainer {
         listingMonitor = new ListingMonitor(context, this::isUnreachable);
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
+        formerMemberDownload = new FormerMemberDownload(context, local, formerMembers, enrollment);
         candidates = new CandidateRegistry(context, store, prober);
         admission = new AdmissionControl(
-                context,
-                new AdmissionPolicy(context, local, candidates, formerMembers),
-                new AgeVerifier(context, local, formerMembers, enrollment),
-                candidates,
-                prober);
+                context, new AdmissionPolicy(context, local, candidates, formerMembers), candidates, prober);
         gossip = new GossipExchange(context, candidates, admission, departures);
         observedRoster = local.getRoster();
     }
@@ -199,6 +197,10 @@ public final class RosterMaintainer {
         admission.handleAgeQuery(request, reader);
     }
 
+    public void handleFormerMembersRequest(IncomingRequest request, ByteReader reader) {
+        formerMembers.handlePageRequest(request, reader);
+    }
+
     public void handleLossCheck(IncomingRequest request, ByteReader reader) {
         lossAgreement.handleRequest(request, reader);
     }
@@ -263,6 +265,7 @@ public final class RosterMaintainer {
         timer = context.schedule(TICK_INTERVAL_MILLIS, this::handleTick);
         sendHeartbeat();
         backupHolder.handleTick();
+        formerMemberDownload.handleTick();
 
         List<TableReachability> tables = getReachabilities();
         guard.updateState(tables, refresher.isIsolated(), local.isRecentlyConfirmed());

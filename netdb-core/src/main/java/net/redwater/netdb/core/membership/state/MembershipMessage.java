@@ -20,7 +20,8 @@ public enum MembershipMessage {
     SYNC_BACKUP,
     CHECK_LISTING,
     CHECK_LOSS,
-    GET_AGE;
+    GET_AGE,
+    GET_FORMER_MEMBERS;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 
