@@ -119,7 +119,13 @@ public final class Membership implements MembershipView, RequestHandler {
         backupHolder = new BackupHolder(context, local, store);
         backupIssuer = new BackupIssuer(context, local, store, this::handleRosterRestore);
         hotKeyRegistry = new HotKeyRegistry(context, local);
-        server = new RosterServer(context, local, hotKeyRegistry, clockHistory, backupIssuer::getGrowthMemory);
+        server = new RosterServer(
+                context,
+                local,
+                hotKeyRegistry,
+                clockHistory,
+                backupIssuer::getGrowthMemory,
+                backupIssuer::getRecoveryMillis);
         prober = new Prober(context);
 
         ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, clockHistory, this::reconcileState);
@@ -142,8 +148,8 @@ public final class Membership implements MembershipView, RequestHandler {
         lease.load();
         splitState.load();
         backupHolder.load();
-        backupIssuer.load();
         local.load(enrollment.getEntry() != null);
+        backupIssuer.load();
         if (enrollment.getEntry() != null) {
             getOrCreateMaintainer().load();
         }

@@ -178,6 +178,71 @@ class RosterBackupTest {
         assertThat(founders).allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0);
     }
 
+    @Test
+    void routerDoesNotFollowErasedFoundersWhoseRecoveryPrecedesTheLaterMembers() {
+        cluster.declareSurvivors(founders);
+        founders.forEach(MembershipRouter::restart);
+        cluster.waitForAgreement(3, 20_000);
+        admitVolunteers(3, 7);
+        MembershipRouter reader = cluster.getRouter(8);
+        cluster.getRouters(3, 7).forEach(MembershipRouter::crash);
+
+        eraseFounders();
+
+        cluster.assertThroughout(
+                150_000, router -> assertThat(reader.getFloodfills()).hasSize(7));
+        assertThat(reader.getMembership().isReadable()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void routerThatWasStoppedFollowsARecoveryThatWasTakenOutOfTheFile(boolean foundersErased) {
+        recoverAndRemoveRecovery(foundersErased);
+
+        cluster.getRouter(8).restart();
+
+        cluster.waitForAgreement(3, 20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostFloodfillDoesNotUndoARecoveryThatWasTakenOutOfTheFile(boolean foundersErased) {
+        recoverAndRemoveRecovery(foundersErased);
+
+        assertLostFloodfillRejoins();
+    }
+
+    @Test
+    void founderThatIsErasedAfterARecoveryWasTakenOutOfTheFileLearnsOfIt() {
+        recoverAndRemoveRecovery(false);
+        eraseRouter(founders.get(0));
+        cluster.advanceTime(30_000);
+
+        assertLostFloodfillRejoins();
+    }
+
+    private void assertLostFloodfillRejoins() {
+        holder.restart();
+
+        cluster.waitForAgreement(4, MembershipCluster.ESTABLISHMENT_MILLIS + 70_000);
+        assertThat(founders).allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0);
+    }
+
+    /** Router 8 and the lost floodfills stay stopped, with the table of 7. */
+    private void recoverAndRemoveRecovery(boolean foundersErased) {
+        admitVolunteers(3, 7);
+        cluster.advanceTime(5000);
+        cluster.getRouter(8).crash();
+        cluster.getRouters(3, 7).forEach(MembershipRouter::crash);
+        cluster.declareSurvivors(founders);
+        founders.forEach(foundersErased ? RosterBackupTest::eraseRouter : MembershipRouter::restart);
+        cluster.waitForAgreement(3, 90_000);
+        cluster.advanceTime(20_000);
+        cluster.removeRecovery();
+        founders.forEach(MembershipRouter::restart);
+        cluster.waitForAgreement(3, 20_000);
+    }
+
     private List<byte[]> getBackups() {
         return holder.getStoredRows().entrySet().stream()
                 .filter(row -> row.getKey()[0] == 'b')

@@ -8,6 +8,7 @@ import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public final class BackupIssuer {
     /** The backups up to this time are from before this founder saw the last later member leave, or have been restored. */
     private long obsoleteWallMillis = Long.MIN_VALUE;
 
+    /** The time of the latest recovery whose survivors are all founders, or {@link Long#MIN_VALUE}. */
+    private long recoveryMillis = Long.MIN_VALUE;
+
     private @Nullable RosterBackup backup;
     private @Nullable Roster observedRoster;
     private int failedPollCount;
@@ -37,11 +41,37 @@ public final class BackupIssuer {
         this.restoreListener = restoreListener;
     }
 
+    /** Runs after the roster has been loaded. */
     public void load() {
         for (long wallMillis : store.loadTimes(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME)) {
             obsoleteWallMillis = wallMillis;
             departureKnown = true;
         }
+        if (context.isFounder(context.getOwnPosition())) {
+            loadRecovery();
+        }
+    }
+
+    /** Stores what the recovery means for the backups, because it may be taken out of the network file again. */
+    private void loadRecovery() {
+        store.loadTimes(MembershipStore.RowKind.RECOVERY_TIME).forEach(wallMillis -> recoveryMillis = wallMillis);
+        NetworkRecovery recovery = context.network().recovery();
+        if (recovery != null) {
+            // A time in the future would make every backup obsolete, also after its correction.
+            long wallMillis = Math.min(recovery.timeMillis(), context.getWallMillis());
+            if (recovery.survivorKeys().stream().allMatch(key -> context.isFounder(key.getPosition()))) {
+                recoveryMillis = wallMillis;
+                store.putTime(MembershipStore.RowKind.RECOVERY_TIME, wallMillis);
+            }
+            if (local.wereLaterMembersRemovedAtLoad()) {
+                recordDeparture(Math.max(obsoleteWallMillis, wallMillis));
+            }
+        }
+        obsoleteWallMillis = Math.max(obsoleteWallMillis, recoveryMillis);
+    }
+
+    public long getRecoveryMillis() {
+        return recoveryMillis;
     }
 
     /** No backup is restored before the seeds and the founders have been polled, because they may know the current roster. */
@@ -58,7 +88,7 @@ public final class BackupIssuer {
         if (departureKnown) {
             return GrowthMemory.LATER_MEMBERS_LEFT;
         }
-        return context.network().recovery() == null ? GrowthMemory.ONLY_FOUNDERS : GrowthMemory.NONE;
+        return recoveryMillis == Long.MIN_VALUE ? GrowthMemory.ONLY_FOUNDERS : GrowthMemory.RECOVERED;
     }
 
     /** Notes that the founders which have just confirmed the roster saw the last later member leave. A lost disk has forgotten that. */

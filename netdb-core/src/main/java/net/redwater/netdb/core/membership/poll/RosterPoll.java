@@ -314,7 +314,7 @@ public final class RosterPoll {
      * other such founders have confirmed it.
      */
     private boolean isCounted(Vote vote, Contact voter) {
-        if (vote.growthMemory() == GrowthMemory.ONLY_FOUNDERS && hasChangedRoster && mayLaterMembersServeAlone()) {
+        if (hasChangedRoster && mayUnknownMembersServeAlone(vote)) {
             return false;
         }
         boolean undoesChanges = hasChangedRoster
@@ -338,12 +338,18 @@ public final class RosterPoll {
         return sample.peers().size() <= 5 ? 2 : 3;
     }
 
-    /** Returns whether the roster has so many later members that founders which never knew them may be the other side of a split. */
-    private boolean mayLaterMembersServeAlone() {
+    /** Returns whether the roster has so many later members which the voter neither remembers nor declares lost that they make a split. */
+    private boolean mayUnknownMembersServeAlone(Vote vote) {
+        boolean recovered = vote.growthMemory() == GrowthMemory.RECOVERED;
+        if (!recovered && vote.growthMemory() != GrowthMemory.ONLY_FOUNDERS) {
+            return false;
+        }
         FloodfillTable table = context.cache()
                 .getTable(context.getCrypto(), bases.get(0), bases.get(0).getStage(context.getWallMillis()));
-        long laterCount = table.getFloodfills().stream()
-                .filter(member -> !context.isFounder(member.getPosition()))
+        long laterCount = bases.get(0).getMembers().stream()
+                .filter(member -> table.contains(member.getKey())
+                        && !context.isFounder(member.getPosition())
+                        && !(recovered && member.activationMillis() <= vote.recoveryMillis()))
                 .count();
         return new TableReachability(table.size(), (int) laterCount).isSplit();
     }

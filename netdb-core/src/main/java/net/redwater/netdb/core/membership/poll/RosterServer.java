@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.poll;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
@@ -35,6 +36,7 @@ public final class RosterServer {
     private final HotKeyRegistry hotKeys;
     private final SystemClockHistory clockHistory;
     private final Supplier<GrowthMemory> growthMemory;
+    private final LongSupplier recoveryMillis;
     private final LeakyBucket recentPolls;
     private long recordLossReportEndMillis = Long.MIN_VALUE;
 
@@ -43,7 +45,9 @@ public final class RosterServer {
             LocalRoster local,
             HotKeyRegistry hotKeys,
             SystemClockHistory clockHistory,
-            Supplier<GrowthMemory> growthMemory) {
+            Supplier<GrowthMemory> growthMemory,
+            LongSupplier recoveryMillis) {
+        this.recoveryMillis = recoveryMillis;
         this.growthMemory = growthMemory;
         this.clockHistory = clockHistory;
         this.hotKeys = hotKeys;
@@ -78,6 +82,7 @@ public final class RosterServer {
             request.refuse(MembershipMessage.EMPTY_PAYLOAD);
             return;
         }
+        GrowthMemory memory = growthMemory.get();
         Vote vote = new Vote(
                 getFreshness(),
                 recordPolls(1),
@@ -88,7 +93,8 @@ public final class RosterServer {
                 baseIndex,
                 hotKeys.getList(),
                 local.isDegraded(),
-                growthMemory.get());
+                memory,
+                memory == GrowthMemory.RECOVERED ? recoveryMillis.getAsLong() : 0);
         request.reply(
                 vote.encode(), base == null ? null : encodeDelta(context.cache().getDelta(base, roster)));
     }

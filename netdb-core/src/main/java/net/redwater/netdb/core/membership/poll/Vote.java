@@ -4,6 +4,7 @@ import java.util.List;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Digest;
+import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordsLost whether the voter has just restarted with an empty record store
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  * @param degraded whether the voter misses so many members that some keys cannot be saved
- *
+ * @param recoveryMillis the time of the recovery if {@code growthMemory} is {@link GrowthMemory#RECOVERED}, and else 0
  */
 public record Vote(
         Freshness freshness,
@@ -34,7 +35,8 @@ public record Vote(
         int baseIndex,
         HotKeyList hotKeys,
         boolean degraded,
-        GrowthMemory growthMemory) {
+        GrowthMemory growthMemory,
+        long recoveryMillis) {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
         STALE,
@@ -73,13 +75,16 @@ public record Vote(
                 baseIndex,
                 hotKeys,
                 false,
-                GrowthMemory.NONE);
+                GrowthMemory.NONE,
+                0);
     }
 
     public static Vote decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Freshness freshness = FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1));
         int flags = reader.readBoundedU8("vote flags", MAX_FLAGS);
+        GrowthMemory growthMemory = GROWTH_MEMORY_VALUES.get(flags >> GROWTH_MEMORY_SHIFT);
+        long recoveryMillis = growthMemory == GrowthMemory.RECOVERED ? Member.readTime(reader) : 0;
         Vote vote = new Vote(
                 freshness,
                 (flags & OVERLOADED_FLAG) != 0,
@@ -90,7 +95,8 @@ public record Vote(
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
                 HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT),
                 (flags & DEGRADED_FLAG) != 0,
-                GROWTH_MEMORY_VALUES.get(flags >> GROWTH_MEMORY_SHIFT));
+                growthMemory,
+                recoveryMillis);
         reader.requireEnd();
         if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
             throw new MalformedMessageException(
@@ -107,15 +113,16 @@ public record Vote(
     }
 
     public byte[] encode() {
-        ByteWriter writer = rosterDigest
-                .write(time.write(new ByteWriter()
-                        .writeU8(FRESHNESS_VALUES.indexOf(freshness))
-                        .writeU8((overloaded ? OVERLOADED_FLAG : 0)
-                                | (recordsLost ? RECORDS_LOST_FLAG : 0)
-                                | (degraded ? DEGRADED_FLAG : 0)
-                                | (GROWTH_MEMORY_VALUES.indexOf(growthMemory) << GROWTH_MEMORY_SHIFT))))
-                .writeU16(pageCount)
-                .writeU8(baseIndex);
+        ByteWriter writer = new ByteWriter()
+                .writeU8(FRESHNESS_VALUES.indexOf(freshness))
+                .writeU8((overloaded ? OVERLOADED_FLAG : 0)
+                        | (recordsLost ? RECORDS_LOST_FLAG : 0)
+                        | (degraded ? DEGRADED_FLAG : 0)
+                        | (GROWTH_MEMORY_VALUES.indexOf(growthMemory) << GROWTH_MEMORY_SHIFT));
+        if (growthMemory == GrowthMemory.RECOVERED) {
+            writer.writeLong(recoveryMillis);
+        }
+        rosterDigest.write(time.write(writer)).writeU16(pageCount).writeU8(baseIndex);
         return hotKeys.write(writer).toByteArray();
     }
 }

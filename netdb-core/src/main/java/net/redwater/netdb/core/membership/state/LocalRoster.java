@@ -74,6 +74,7 @@ public final class LocalRoster {
     private int restoreCount;
     private int minFormerTableSize;
     private boolean hasRunBefore;
+    private boolean laterMembersRemovedAtLoad;
     private boolean disputeCounted;
     private boolean freshlyConfirmed;
     private boolean cutOff;
@@ -104,7 +105,9 @@ public final class LocalRoster {
         store.load(MembershipStore.RowKind.ROSTER, bytes -> context.cache().decodeRoster(context.getCrypto(), bytes))
                 .forEach(roster -> initializeRoster(roster, Origin.DISK));
         if (origin == Origin.DISK && hasLostMembers()) {
+            boolean hadLaterMembers = context.hasLaterMembers(getRoster());
             initializeRoster(removeLostMembers(getRoster()), Origin.DISK);
+            laterMembersRemovedAtLoad = hadLaterMembers && !context.hasLaterMembers(getRoster());
             // The recovery may be taken out of the network file again.
             saveRoster();
         }
@@ -112,6 +115,11 @@ public final class LocalRoster {
         if (origin == Origin.IMPORT) {
             saveRoster();
         }
+    }
+
+    /** Returns whether a recovery removed the last later member from the stored roster. */
+    public boolean wereLaterMembersRemovedAtLoad() {
+        return laterMembersRemovedAtLoad;
     }
 
     public Roster getRoster() {

@@ -22,7 +22,8 @@ public final class MembershipStore {
         SPLIT_START('s'),
         LOSS_START('l'),
         ROSTER_BACKUP('b'),
-        OBSOLETE_BACKUP_TIME('w');
+        OBSOLETE_BACKUP_TIME('w'),
+        RECOVERY_TIME('d');
 
         private final int code;
 
