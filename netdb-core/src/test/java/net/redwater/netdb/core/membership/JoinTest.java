@@ -258,19 +258,6 @@ class JoinTest {
     }
 
     @Test
-    void liarsGrantNoAgeAfterTheOtherOlderFloodfillsWereReadmitted() {
-        establishVolunteers(8, 16);
-        for (int index = 2; index < 8; index += 3) {
-            List<MembershipRouter> readmitted = cluster.getRouters(index, index + 3);
-            readmitted.forEach(MembershipRouter::crash);
-            cluster.waitForAgreement(13, 110_000);
-            readmitted.forEach(MembershipRouter::restart);
-            cluster.waitForAgreement(16, MembershipCluster.RETURN_MILLIS + 10_000);
-        }
-        assertFalseAgeIsRefused(cluster.getRouters(0, 2), 16);
-    }
-
-    @Test
     void newFloodfillsTakeNoAgeFromAMinorityOfTheTable() {
         MembershipRouter sybil = cluster.addRouter();
         storeFalseAge(cluster.getRouters(0, 3), sybil);

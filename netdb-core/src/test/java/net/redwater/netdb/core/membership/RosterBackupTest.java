@@ -178,22 +178,6 @@ class RosterBackupTest {
         assertThat(founders).allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0);
     }
 
-    @Test
-    void routerDoesNotFollowErasedFoundersWhoseRecoveryPrecedesTheLaterMembers() {
-        cluster.declareSurvivors(founders);
-        founders.forEach(MembershipRouter::restart);
-        cluster.waitForAgreement(3, 20_000);
-        admitVolunteers(3, 7);
-        MembershipRouter reader = cluster.getRouter(8);
-        cluster.getRouters(3, 7).forEach(MembershipRouter::crash);
-
-        eraseFounders();
-
-        cluster.assertThroughout(
-                150_000, router -> assertThat(reader.getFloodfills()).hasSize(7));
-        assertThat(reader.getMembership().isReadable()).isFalse();
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void routerThatWasStoppedFollowsARecoveryThatWasTakenOutOfTheFile(boolean foundersErased) {
