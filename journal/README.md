@@ -292,3 +292,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 202: after `service_lifetime` is shortened, a standby does not take over](bug-202-standby-after-shorter-lifetime.md)
 - [Bug 203: with one slow clock among its peers, a restarted floodfill answers replayed lookups](bug-203-replay-after-restart.md)
 - [Bug 204: after `max_clock_skew` is reduced, absent replicas of some keys fail the lookups of all](bug-204-smaller-skew-blocks-network.md)
+- [Bug 210: two liars give a new identity any age once older floodfills have been readmitted](bug-210-liars-grant-age.md)
+- [Bug 211: a lost floodfill stops the network after the recovery is taken out of the file](bug-211-removed-recovery-stops-network.md)
+- [Bug 212: an old recovery in the network file makes routers follow erased founders](bug-212-old-recovery-follows-erased-founders.md)
+- [Bug 213: a network never recovers if the founders and most later floodfills lose their disks](bug-213-erased-majority-never-recovers.md)
