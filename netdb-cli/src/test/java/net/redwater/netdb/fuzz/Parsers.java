@@ -47,7 +47,7 @@ final class Parsers {
                     "core.membership.roster.RosterDelta#decode",
                     "core.membership.roster.RosterSketch#read",
                     "core.membership.admission.Enrollment$StoredEntry#decode",
-                    "core.membership.admission.FormerMembers$FormerMember#decode",
+                    "core.membership.admission.FormerMembers$FormerMember#read",
                     "core.tunnel.FirstHop#read",
                     "core.tunnel.FirstHopSet#decodeHops",
                     "core.tunnel.link.BuildRequest#decode",
