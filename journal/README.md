@@ -125,6 +125,7 @@ each decision; [docs](../docs) has the current ones.
 - [Runs on real machines](real-machines.md)
 - [The first complete run on 1,000 one-core machines](thousand-machines.md)
 - [The full-size simulation, and where the design ends](full-size-simulation.md)
+- [What the fixes cost together](cost-of-the-fixes.md)
 
 ## Testing
 
