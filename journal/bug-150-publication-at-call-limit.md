@@ -20,3 +20,5 @@ reaches the loop. So the retry in `ServicePublisher.keepAlive` never runs. The o
 **Test.** `HostingCallLimitsTest.publicationThatStartsAtTheCallLimitIsSavedLater`.
 
 **Fix.** `CallDispatcher.submitFirstPublish` exempts the first publish from the limit on calls. In the same steps the record was then found after 2 s.
+
+**Cost.** A first publish may exceed the limit on calls. At twice that limit it is `Rejected`.

@@ -19,3 +19,5 @@ after a timeout of its own is only delayed.
 **Test.** `DeferredContinueTest.continueFollowsThePendingResponse`.
 
 **Fix.** `ConnectionHandler` sends 100 Continue after the last pending response. In the same steps both responses then arrived, in order.
+
+**Cost.** None known.

@@ -30,3 +30,7 @@ Control: with free space, the service is `FOUND` after the restart.
 ## Fix
 
 A registration's results pass through `DurabilityGate`. The steps no longer list it as `SAVED`.
+
+## Cost
+
+After a failed write, the list shows `UNAVAILABLE` until the next renewal.

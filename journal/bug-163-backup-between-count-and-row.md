@@ -30,3 +30,7 @@ Control: a copy from before the call makes the host unhealthy.
 ## Fix
 
 A change and its count share one transaction. In 120 registrations, no backup had the count alone.
+
+## Cost
+
+The writer waits while both writes are queued. That was not measured.

@@ -31,3 +31,7 @@ Control: for a floodfill in the same network whose fsync never ends, `NetdbRoute
 ## Fix
 
 A stall is reported for 30 s after its end, unless a prompt commit follows.
+
+## Cost
+
+An idle router stays unhealthy for 30 s after a stall.

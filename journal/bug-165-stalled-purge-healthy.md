@@ -28,3 +28,7 @@ Control: a stall in the commit before the purge makes the host unhealthy.
 ## Fix
 
 A purge is timed like a commit. With the same fault, the host is unhealthy.
+
+## Cost
+
+A purge of over 5 s makes the router unhealthy.

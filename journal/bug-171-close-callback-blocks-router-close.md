@@ -14,3 +14,5 @@ With a callback that does not block, it returned and closed all of them.
 **Fix.** A closing router closes each watch on a callback thread, so its close future may complete just after `Router.close` returns.
 
 **Test.** `WatchCloseCallbackTest`.
+
+**Cost.** The later completion of the close futures.
