@@ -7,7 +7,8 @@ from pathlib import Path
 
 from history import History, read_history
 from privacy import PRIVACY_CHECKS
-from promises import CHECKS, check_retired_key_is_ignored
+from promises import CHECKS, RETIRED_KEY_CHECKS
+from router_records import ROUTER_CHECKS
 
 MAX_PRINTED_VIOLATIONS = 3
 
@@ -16,10 +17,10 @@ def print_verdicts(history: History) -> bool:
     """Returns whether every check has cases and no violation."""
     print("publishes:", dict(Counter(publish.status for publish in history.publishes)))
     print("lookups:", dict(Counter(lookup.status for lookup in history.lookups)))
-    checks = list(CHECKS)
+    checks = [*CHECKS, *ROUTER_CHECKS]
     if statuses := [each.status for each in history.publishes if each.uses_retired_key]:
         print("publishes with a retired key:", dict(Counter(statuses)))
-        checks.append(check_retired_key_is_ignored)
+        checks.extend(RETIRED_KEY_CHECKS)
     if history.private_services:
         checks.extend(PRIVACY_CHECKS)
     passed = True

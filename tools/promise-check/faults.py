@@ -10,7 +10,7 @@ from typing import Iterator
 
 from api_client import Service
 from devnet import CLOCK_CACHE_SECONDS, Devnet, Router, update_toml, wait_until
-from history import Fault, History, Placement
+from history import THROTTLE_KIND, Fault, History, Placement
 from packet_filter import drop_datagrams, match_ports
 from record_store import DATABASES, RECORD_DATABASE, RecordEditor
 
@@ -84,7 +84,7 @@ class FaultInjector:
 
     def delete_retirements(self, indexes: list[int]) -> None:
         """Restarts floodfills together, with their records but no retirement."""
-        with self._record_faults("kill_kept", indexes) as routers:
+        with self._record_faults("kill_without_retirements", indexes) as routers:
             self._stop_processes(routers)
             for router in routers:
                 router.store.delete_retirements()
@@ -116,18 +116,20 @@ class FaultInjector:
                 router.set_clock_offset(0)
             time.sleep(2 * CLOCK_CACHE_SECONDS)
 
-    def restart_host(self, index: int) -> None:
-        """Waits for the API only, because a standby may have to stay unhealthy."""
-        router = self.devnet.routers[index]
-        fault = Fault(index, "kill_kept", time.time(), math.inf)
-        self.history.faults.append(fault)
-        self._stop_processes([router])
-        self._start_processes([router])
-        wait_until(
-            lambda: router.client.send_request("/health")[0] != 0,
-            f"the API of router {index}",
-        )
-        fault.end_time = time.time()
+    def restart_hosts(self, indexes: list[int]) -> None:
+        """Waits for the APIs only: a standby or a throttled router may be unhealthy."""
+        routers = [self.devnet.routers[index] for index in indexes]
+        start_time = time.time()
+        faults = [Fault(index, "kill_kept", start_time, math.inf) for index in indexes]
+        self.history.faults.extend(faults)
+        self._stop_processes(routers)
+        self._start_processes(routers)
+        for router, fault in zip(routers, faults):
+            wait_until(
+                lambda: router.client.send_request("/health")[0] != 0,
+                f"the API of router {fault.router}",
+            )
+            fault.end_time = time.time()
 
     def forge_records(
         self, indexes: list[int], editor: RecordEditor, seconds: float
@@ -146,20 +148,19 @@ class FaultInjector:
 
     def overload_routers(self, indexes: list[int], seconds: float) -> None:
         """Runs the routers with the lowest bandwidth limit, between two restarts."""
-        with self._record_faults("overload", indexes) as routers:
-            paths = [router.data_directory / "router.toml" for router in routers]
-            originals = {path: path.read_text() for path in paths}
+        routers = [self.devnet.routers[index] for index in indexes]
+        paths = [router.data_directory / "router.toml" for router in routers]
+        originals = {path: path.read_text() for path in paths}
+        with self._record_faults(THROTTLE_KIND, indexes):
             for path in paths:
                 update_toml(
                     path, bandwidth_kbytes_per_second=MIN_BANDWIDTH_KBYTES_PER_SECOND
                 )
-            self._stop_processes(routers)
-            self._start_processes(routers)
+            self.restart_hosts(indexes)
             time.sleep(seconds)
             for path, text in originals.items():
                 path.write_text(text)
-            self._stop_processes(routers)
-            self._start_processes(routers)
+            self.restart_hosts(indexes)
 
     def cut_off_routers(
         self, indexes: list[int], seconds: float, kind: str = "partition"

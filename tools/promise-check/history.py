@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import Any
 
 GROUP_SIZE = 8
+# A router that runs at its bandwidth limit. It is not faulty, but may refuse calls.
+THROTTLE_KIND = "throttle"
 
 
 @dataclass
@@ -99,6 +101,11 @@ class History:
     router_lookups: list[Operation] = field(default_factory=list)
     router_records_expire: bool = False
     private_services: list[PrivateService] = field(default_factory=list)
+    # For every record in a snapshot, by "ROUTING_KEY:VERSION".
+    stored_expiry_times: dict[str, float] = field(default_factory=dict)
+
+    def get_stored_expiry_time(self, routing_key: str, version: int) -> float:
+        return self.stored_expiry_times[f"{routing_key}:{version}"]
 
     def find_placements(
         self, key: str, start_time: float, end_time: float
@@ -129,6 +136,7 @@ def read_history(path: Path) -> History:
         [Operation(**fields) for fields in document["router_lookups"]],
         document["router_records_expire"],
         [parse_private_service(fields) for fields in document["private_services"]],
+        document["stored_expiry_times"],
     )
 
 

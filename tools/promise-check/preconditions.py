@@ -1,10 +1,13 @@
 """Derives from the recorded faults which routers and replicas a promise covers."""
 
-from history import Fault, History, Operation, Placement
+from history import THROTTLE_KIND, Fault, History, Operation, Placement
 
 RECOVERY_SECONDS = 5  # From the definition of "faulty" in docs/guarantees.md.
 CATCH_UP_SECONDS = 10  # From the exceptions to promise 1.
+KILL_SECONDS = 1  # From the start of a fault until its process has exited.
 MAX_FAULTY_REPLICAS = 2
+SAVE_QUORUM = 4
+REPLACEMENT_DEADLINE_SECONDS = 60
 DATA_LOSS_KINDS = ("kill_empty", "kill_old", "forge")
 # From docs/protocol/membership.md.
 REMOVAL_TIMEOUT_SECONDS = 60
@@ -15,9 +18,32 @@ def find_faults(history: History, start_time: float, end_time: float) -> list[Fa
     return [
         fault
         for fault in history.faults
-        if fault.start_time <= end_time
+        if fault.kind != THROTTLE_KIND
+        and fault.start_time <= end_time
         and start_time <= fault.end_time + RECOVERY_SECONDS
     ]
+
+
+def is_refused_under_overload(history: History, call: Operation) -> bool:
+    """Returns whether `call` is BUSY while a third of a group of its key is throttled
+    or faulty, and at least one of those is throttled."""
+    if call.status != "BUSY":
+        return False
+    throttled = {
+        fault.router
+        for fault in history.faults
+        if fault.kind == THROTTLE_KIND
+        and fault.start_time <= call.end_time
+        and call.start_time <= fault.end_time
+    }
+    refusing = throttled | find_faulty_routers(history, call.start_time, call.end_time)
+    return any(
+        throttled.intersection(group) and not is_below_one_third(group, refusing)
+        for placement in history.find_placements(
+            call.key, call.start_time, call.end_time
+        )
+        for group in (placement.closest, placement.seniors)
+    )
 
 
 def find_faulty_routers(
@@ -27,11 +53,23 @@ def find_faulty_routers(
 
 
 def find_unhealthy_routers(history: History, time: float) -> set[int]:
+    """Returns the routers that are catching up, and have not passed their deadline."""
     return {
         fault.router
         for fault in history.faults
         if 0 <= time - fault.end_time < fault.recovery_seconds
+        and time <= find_recovery_deadline(history, fault)
     }
+
+
+def find_recovery_deadline(history: History, fault: Fault) -> float:
+    """R7: promise 3's 60 s count from the end of `fault`, or from the return of the
+    sources if enough for a save were away for that long."""
+    absent = find_absent_sources(history, fault)
+    start_time = fault.end_time
+    if len(absent) >= SAVE_QUORUM:
+        start_time = max(start_time, *(each.end_time for each in absent))
+    return start_time + REPLACEMENT_DEADLINE_SECONDS
 
 
 def find_partition(history: History, operation: Operation) -> dict[int, float]:
@@ -59,10 +97,13 @@ def find_replicas_without_source(
     history: History, operation: Operation, placement: Placement
 ) -> set[int]:
     """Returns the replicas that lost their disks while a third of a group was faulty,
-    or were removed with half of the closest, until CATCH_UP_SECONDS after that."""
+    or were removed with half of the closest, until CATCH_UP_SECONDS after those
+    replicas' return."""
     replicas = set()
     for fault in history.faults:
-        if operation.end_time < fault.start_time:
+        if operation.end_time < fault.start_time or (
+            fault.router not in placement.replicas
+        ):
             continue
         if fault.kind in DATA_LOSS_KINDS:
             causes = find_faults(history, fault.end_time, fault.end_time)
@@ -73,6 +114,7 @@ def find_replicas_without_source(
             groups, min_count = [placement.closest], len(placement.closest) // 2
         else:
             continue
+        causes = [cause for cause in causes if cause.router in placement.replicas]
         faulty = {cause.router for cause in causes}
         end_time = max(cause.end_time for cause in causes) + CATCH_UP_SECONDS
         if operation.start_time <= end_time and any(
@@ -88,17 +130,35 @@ def find_unreachable_routers(history: History, operation: Operation) -> set[int]
     failed = {fault.router for fault in faults if fault.kind != "partition"}
 
     def get_side(router: int) -> set[float]:
-        return {fault.start_time for fault in faults if fault.router == router}
+        return {
+            fault.start_time
+            for fault in faults
+            if fault.router == router and fault.kind == "partition"
+        }
 
     side = get_side(operation.router)
     ranking = history.placements[operation.key][0].ranking
     return failed | {router for router in ranking if get_side(router) != side}
 
 
+def is_caller_running(history: History, call: Operation) -> bool:
+    """A restarted router owes its calls as soon as its API replies."""
+    return not any(
+        fault.router == call.router
+        and fault.kind != "partition"
+        and (call.start_time <= fault.end_time or not fault.kind.startswith("kill_"))
+        for fault in find_faults(history, call.start_time, call.end_time)
+    )
+
+
 def is_lookup_covered(history: History, lookup: Operation) -> bool:
     """Returns whether the reader ran, and reached 6 of each 8 closest."""
+    if not is_caller_running(history, lookup) or is_refused_under_overload(
+        history, lookup
+    ):
+        return False
     unreachable = find_unreachable_routers(history, lookup)
-    return lookup.router not in unreachable and all(
+    return all(
         is_below_one_third(
             placement.closest,
             unreachable | find_replicas_without_source(history, lookup, placement),
@@ -114,8 +174,12 @@ def are_both_groups_available(
 ) -> bool:
     """Returns whether the router ran, and reached a majority of the floodfills and 6
     of each group outside `excluded`, in every epoch up to `end_time`."""
+    if not is_caller_running(history, operation) or is_refused_under_overload(
+        history, operation
+    ):
+        return False
     unreachable = find_unreachable_routers(history, operation)
-    return operation.router not in unreachable and all(
+    return all(
         2 * len(unreachable.intersection(placement.ranking)) < len(placement.ranking)
         and is_below_one_third(group, unreachable | excluded)
         for placement in history.find_placements(
@@ -139,6 +203,32 @@ def find_replaced_stores(
         and fault.start_time <= end_time
         and start_time <= fault.end_time
     }
+
+
+def find_replaced_holders(history: History, save: Operation, time: float) -> set[int]:
+    """Returns the routers that may have acknowledged `save` on a store that was
+    replaced by `time`. A router runs during a `forge` fault, but not during a kill."""
+    return {
+        fault.router
+        for fault in history.faults
+        if fault.kind in DATA_LOSS_KINDS
+        and fault.start_time <= time
+        and save.start_time
+        <= (
+            fault.end_time if fault.kind == "forge" else fault.start_time + KILL_SECONDS
+        )
+    }
+
+
+def are_retirements_lost(history: History, publish: Operation) -> bool:
+    """Returns whether every floodfill had lost its retirements before `publish`."""
+    routers = {
+        fault.router
+        for fault in history.faults
+        if fault.kind == "kill_without_retirements"
+        and fault.start_time <= publish.end_time
+    }
+    return routers.issuperset(history.placements[publish.key][0].ranking)
 
 
 def find_absent_sources(history: History, returning: Fault) -> list[Fault]:

@@ -131,7 +131,9 @@ def fail_over_to_standbys(
         primary.client.unregister_service(target.service)
     time.sleep(TAKEOVER_SECONDS)
     control = targets["standby-current-list"]
-    control.injector.restart_host(standbys["restarted-standby-no-list"].client.router)
+    control.injector.restart_hosts(
+        [standbys["restarted-standby-no-list"].client.router]
+    )
     time.sleep(30)
     del registrations[control.calls.variant]
     for variant, registration in registrations.items():

@@ -1,5 +1,6 @@
 """One check per promise. Each yields a verdict for every case that it covers."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
@@ -8,11 +9,14 @@ from typing import Iterator
 
 from history import GROUP_SIZE, History, Operation, Placement, Snapshot
 from preconditions import (
-    MAX_FAULTY_REPLICAS,
+    REPLACEMENT_DEADLINE_SECONDS,
+    SAVE_QUORUM,
     are_both_groups_available,
-    find_absent_sources,
+    are_retirements_lost,
     find_faulty_routers,
     find_partition,
+    find_recovery_deadline,
+    find_replaced_holders,
     find_replaced_stores,
     find_replicas_without_source,
     find_unhealthy_routers,
@@ -23,11 +27,10 @@ from preconditions import (
 from versions import find_newest, is_at_least, is_resumed_after
 
 LOOKUP_DEADLINE_SECONDS = 10
-REPLACEMENT_DEADLINE_SECONDS = 60
-MIN_RECORD_LIFETIME_SECONDS = 90
+# Between a router's check of a record and the client's receipt of the response.
+MAX_RESPONSE_DELAY_SECONDS = 1
 # A record's lifetime plus the clock skew, in the networks that rotate during a run.
 PUBLISH_HORIZON_SECONDS = 100
-SAVE_QUORUM = 4
 CONFIRMED_QUORUM = 6
 WITNESS_COUNT = 4
 WITNESS_QUORUM = 3
@@ -70,6 +73,11 @@ def is_withdrawn(history: History, lookup: Operation, save: Operation) -> bool:
 
 def index_publishes_by_content(history: History) -> dict[tuple[str, str], Operation]:
     return {(publish.key, publish.content): publish for publish in history.publishes}
+
+
+def is_unexpired(lookup: Operation) -> bool:
+    checked_time = max(lookup.start_time, lookup.end_time - MAX_RESPONSE_DELAY_SECONDS)
+    return checked_time < lookup.expiry_time
 
 
 def list_owner_saves(history: History) -> dict[str, list[Operation]]:
@@ -138,21 +146,6 @@ def check_answer_is_current(history: History) -> Iterator[Verdict]:
             )
 
 
-def check_router_is_found(history: History) -> Iterator[Verdict]:
-    """Promise 1 for router records. Their saves are not visible, so NOT_FOUND passes
-    if a fault may have delayed a republish."""
-    for lookup in history.router_lookups:
-        if is_lookup_covered(history, lookup):
-            owner = history.router_keys.index(lookup.key)
-            since = lookup.start_time - MIN_RECORD_LIFETIME_SECONDS
-            faulty = find_faulty_routers(history, since, lookup.end_time)
-            may_have_expired = history.router_records_expire and (
-                owner in faulty or len(faulty) > MAX_FAULTY_REPLICAS
-            )
-            expected = ("FOUND", "NOT_FOUND") if may_have_expired else ("FOUND",)
-            yield Verdict(lookup.status in expected, (lookup,))
-
-
 def check_missing_key_is_absent(history: History) -> Iterator[Verdict]:
     """R5: the lookup of a key that nobody published returns NOT_FOUND."""
     published_keys = {publish.key for publish in history.publishes}
@@ -189,15 +182,10 @@ def check_call_is_timely(history: History) -> Iterator[Verdict]:
 
 
 def check_router_recovers(history: History) -> Iterator[Verdict]:
-    """R7: a router that returns has caught up within promise 3's 60 s, counted from
-    the return of its sources if enough for a save were away for that long."""
+    """R7: a router that returns has caught up by its deadline."""
     for fault in history.faults:
-        removed = find_absent_sources(history, fault)
-        start_time = fault.end_time
-        if len(removed) >= SAVE_QUORUM:
-            start_time = max(start_time, *(each.end_time for each in removed))
-        seconds = fault.end_time + fault.recovery_seconds - start_time
-        yield Verdict(seconds <= REPLACEMENT_DEADLINE_SECONDS, (fault,))
+        recovery_time = fault.end_time + fault.recovery_seconds
+        yield Verdict(recovery_time <= find_recovery_deadline(history, fault), (fault,))
 
 
 def check_versions_increase(history: History) -> Iterator[Verdict]:
@@ -226,25 +214,30 @@ def check_record_is_valid(history: History) -> Iterator[Verdict]:
                 == (lookup.version, lookup.expiry_time)
             )
         )
-        yield Verdict(
-            is_authentic and lookup.start_time < lookup.expiry_time, (lookup, publish)
-        )
+        yield Verdict(is_authentic and is_unexpired(lookup), (lookup, publish))
 
 
 def check_retired_key_is_ignored(history: History) -> Iterator[Verdict]:
-    """While the owner's record or withdrawal is live, no lookup is FOUND with a record
-    that a retired key has signed."""
+    """No lookup is FOUND with a record that a retired key has signed, unless the
+    owner's record has expired and every floodfill has lost the retirement."""
     saves = list_owner_saves(history)
-    retired_contents = defaultdict(set)
+    retired_publishes: dict[str, dict[str, Operation]] = defaultdict(dict)
     for publish in history.publishes:
         if publish.uses_retired_key:
-            retired_contents[publish.key].add(publish.content)
+            retired_publishes[publish.key][publish.content] = publish
     for lookup in history.lookups:
-        if contents := retired_contents[lookup.key]:
+        if publishes := retired_publishes[lookup.key]:
             save = find_live_save(saves[lookup.key], lookup.start_time, lookup.end_time)
-            if save:
-                is_accepted = lookup.status == "FOUND" and lookup.content in contents
-                yield Verdict(not is_accepted, (lookup, save))
+            source = publishes.get(lookup.content) if lookup.status == "FOUND" else None
+            passed = not source or (not save and are_retirements_lost(history, source))
+            yield Verdict(passed, (lookup, save))
+
+
+def check_retired_key_is_not_saved(history: History) -> Iterator[Verdict]:
+    """A retired key's publish is not SAVED while a floodfill has the retirement."""
+    for publish in history.publishes:
+        if publish.uses_retired_key and not are_retirements_lost(history, publish):
+            yield Verdict(publish.status != "SAVED", (publish,))
 
 
 def check_reads_are_monotonic(history: History) -> Iterator[Verdict]:
@@ -292,16 +285,37 @@ def check_version_is_replaced(history: History) -> Iterator[Verdict]:
                 )
 
 
+def complete_stores(history: History) -> dict[float, list[dict[str, int] | None]]:
+    """Returns the stores by the start time of their snapshot. For an unread store, its
+    next read is an upper bound; it stays None if there is none."""
+    stores_by_time = {}
+    next_reads: dict[int, dict[str, int]] = {}
+    next_time = math.inf
+    for snapshot in reversed(history.snapshots):
+        for router in find_replaced_stores(history, snapshot.start_time, next_time):
+            next_reads.pop(router, None)
+        next_time = snapshot.end_time
+        for router, store in enumerate(snapshot.stores):
+            if store is not None:
+                next_reads[router] = store
+        stores_by_time[snapshot.start_time] = [
+            next_reads.get(router) for router in range(len(snapshot.stores))
+        ]
+    return stores_by_time
+
+
 def check_quorum_holds_save(history: History) -> Iterator[Verdict]:
-    """Promise 4: a quorum holds each live save. Unread or replaced stores count."""
+    """Promise 4: a quorum holds each live save. A store that was replaced counts, if
+    it ran after the publish began."""
+    stores_by_time = complete_stores(history)
     for snapshot, save, placement in list_stored_saves(history, 0):
-        replaced = find_replaced_stores(history, save.start_time, snapshot.end_time)
         unlisted = find_unlisted_routers(history, save.start_time)
+        replaced = find_replaced_holders(history, save, snapshot.end_time)
         holders = {
             router
             for router in placement.ranking
             if router in replaced
-            or (store := snapshot.stores[router]) is None
+            or (store := stores_by_time[snapshot.start_time][router]) is None
             or is_at_least(history, store.get(placement.routing_key, 0), save)
         }
         if unlisted:
@@ -315,7 +329,8 @@ def check_quorum_holds_save(history: History) -> Iterator[Verdict]:
 
 
 def check_store_retains_record(history: History) -> Iterator[Verdict]:
-    """Promise 4: a store keeps a saved version, or a newer one, until it expires."""
+    """Promise 4: a store keeps each version, or a newer one, until it expires. That
+    includes routers' records, and those of publishes that were not saved."""
     publishes = {
         (placement.routing_key, publish.version): publish
         for publish in history.publishes
@@ -333,10 +348,12 @@ def check_store_retains_record(history: History) -> Iterator[Verdict]:
             ):
                 continue
             for key, version in previous_store.items():
-                publish = publishes.get((key, version))
-                if publish and snapshot.end_time < publish.expiry_time:
+                if snapshot.end_time < history.get_stored_expiry_time(key, version):
+                    publish, stored = publishes.get((key, version)), store.get(key, 0)
                     yield Verdict(
-                        is_at_least(history, store.get(key, 0), publish),
+                        is_at_least(history, stored, publish)
+                        if publish
+                        else stored >= version,
                         (snapshot.start_time, router, key, version, store.get(key)),
                     )
 
@@ -344,7 +361,6 @@ def check_store_retains_record(history: History) -> Iterator[Verdict]:
 CHECKS = (
     check_saved_is_found,
     check_answer_is_current,
-    check_router_is_found,
     check_missing_key_is_absent,
     check_publish_is_saved,
     check_call_is_timely,
@@ -356,3 +372,4 @@ CHECKS = (
     check_quorum_holds_save,
     check_store_retains_record,
 )
+RETIRED_KEY_CHECKS = (check_retired_key_is_ignored, check_retired_key_is_not_saved)

@@ -7,9 +7,8 @@ from pathlib import Path
 from typing import Callable
 
 # Byte offsets of the record format in docs/protocol/.
-TYPE_OFFSET = 9
 VERSION = slice(42, 50)
-SERVICE_TYPE = 2
+EXPIRY_MILLIS = slice(58, 66)
 RECORD_DATABASE = "records.db"
 DATABASES = (RECORD_DATABASE, "state.db")
 SELECT_RECORDS = "SELECT key, value FROM entries WHERE table_name = 'RECORDS'"
@@ -27,17 +26,19 @@ class RecordStore:
         uri = (self._directory / name).as_uri()
         return sqlite3.connect(f"{uri}?mode=ro", uri=True, timeout=0.2)
 
-    def read_versions(self) -> dict[str, int] | None:
-        """Returns services' versions by routing key, or None if locked or absent."""
+    def read_records(self) -> dict[str, tuple[int, float]] | None:
+        """Returns version and expiry by routing key, or None if locked or absent."""
         try:
             with self._lock, closing(self._open_read_only(RECORD_DATABASE)) as database:
                 rows = database.execute(SELECT_RECORDS).fetchall()
         except sqlite3.OperationalError:
             return None
         return {
-            routing_key.hex(): int.from_bytes(record[VERSION], "big")
+            routing_key.hex(): (
+                int.from_bytes(record[VERSION], "big"),
+                int.from_bytes(record[EXPIRY_MILLIS], "big") / 1000,
+            )
             for routing_key, record in rows
-            if record[TYPE_OFFSET] == SERVICE_TYPE
         }
 
     def edit_records(self, editor: RecordEditor) -> None:

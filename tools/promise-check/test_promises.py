@@ -4,7 +4,8 @@ import unittest
 from dataclasses import replace
 
 import promises
-from history import Fault, History, Operation, Placement, Snapshot
+import router_records
+from history import THROTTLE_KIND, Fault, History, Operation, Placement, Snapshot
 
 
 def create_placement(routing_key: str, start_time: float) -> Placement:
@@ -31,12 +32,13 @@ class PromisesTest(unittest.TestCase):
             ],
             lookups=[self.lookup],
             snapshots=[create_snapshot(70, 8)],
+            stored_expiry_times={"key:1": 90, "key:2": 92, f"key:{2**50}": -110},
         )
 
     def assert_failed_checks(self, *expected: object) -> None:
         failed = [
             check
-            for check in promises.CHECKS
+            for check in promises.CHECKS + router_records.ROUTER_CHECKS
             if not all(verdict.passed for verdict in check(self.history))
         ]
         self.assertCountEqual(expected, failed)
@@ -81,11 +83,104 @@ class PromisesTest(unittest.TestCase):
         )
         self.assert_failed_checks(promises.check_reads_are_monotonic)
 
-    def test_version_rollback_of_router_record_fails(self) -> None:
+    def store_router_record(self, time: float, version: int) -> None:
         self.history.router_keys = ["other"]
+        self.history.stored_expiry_times[f"other:{version}"] = 92
+        self.history.snapshots = [
+            Snapshot(time, time, [{"key": 2, "other": version}] * 8)
+        ]
+
+    def test_stale_router_record_fails_under_any_fault(self) -> None:
+        self.store_router_record(5, version=2)
+        self.history.faults = [Fault(index, "pause", 9, 12) for index in range(5)]
+        for status, version in (("FOUND", 1), ("NOT_FOUND", 0)):
+            lookup = Operation(9, "other", 10, 11, status, version, 90)
+            self.history.router_lookups = [lookup]
+            self.assert_failed_checks(router_records.check_router_answer_is_current)
+
+    def test_forged_or_expired_router_record_fails(self) -> None:
+        self.store_router_record(20, version=2)
+        valid = Operation(9, "other", 10, 11, "FOUND", 2, 92, "genuine")
+        self.history.router_lookups = [valid, valid]
+        self.assert_failed_checks()
+        for invalid in (
+            replace(valid, content="forged"),
+            replace(valid, version=3),
+            replace(valid, expiry_time=9),
+        ):
+            self.history.router_lookups = [valid, valid, invalid]
+            self.assert_failed_checks(router_records.check_router_record_is_valid)
+
+    def test_router_record_may_lapse_only_after_faults_of_its_replicas(self) -> None:
+        self.history.router_keys = [""] * 12 + ["other"]
+        self.history.placements[""] = []
+        self.history.router_records_expire = True
+        self.history.router_lookups = [Operation(9, "other", 50, 51, "NOT_FOUND")]
+        self.history.faults = [Fault(index, "pause", 20, 30) for index in (5, 6, 7)]
+        self.assert_failed_checks()
+        self.history.faults[0].router = 10
+        self.assert_failed_checks(router_records.check_router_is_found)
+
+    def test_dropped_record_of_no_saved_publish_fails(self) -> None:
+        self.store_router_record(5, version=2)
+        self.history.snapshots.append(create_snapshot(8, 8))
+        self.assert_failed_checks(promises.check_store_retains_record)
+
+    def test_record_that_expires_during_the_lookup_fails(self) -> None:
+        self.lookup.start_time, self.lookup.end_time = 91, 94
+        self.assert_failed_checks(promises.check_record_is_valid)
+
+    def test_unread_store_is_no_holder_if_its_next_read_lacks_the_save(self) -> None:
+        self.history.snapshots = [create_snapshot(5, 4), create_snapshot(6, 5)]
+        self.history.snapshots[0].stores[7] = None
+        self.assert_failed_checks(promises.check_quorum_holds_save)
+        self.history.snapshots[1] = create_snapshot(6, 8)
+        self.assert_failed_checks()
+
+    def test_store_that_was_down_during_the_publish_is_no_holder(self) -> None:
+        self.history.snapshots = [create_snapshot(5, 4)]
+        self.history.faults = [Fault(7, "kill_empty", 2.5, 4)]
+        self.assert_failed_checks()
+        self.history.faults[0].start_time = 0
+        self.assert_failed_checks(promises.check_quorum_holds_save)
+
+    def test_unhealthy_replica_is_exempt_only_until_its_deadline(self) -> None:
+        self.history.snapshots = [create_snapshot(70, 7)]
+        self.history.faults = [Fault(7, "kill_kept", 19, 20, recovery_seconds=55)]
+        self.assert_failed_checks()
+        self.history.faults = [Fault(7, "kill_kept", 4, 5, recovery_seconds=70)]
+        self.assert_failed_checks(
+            promises.check_router_recovers, promises.check_version_is_replaced
+        )
+
+    def test_fault_of_another_router_does_not_prolong_a_missing_source(self) -> None:
+        self.history.lookups = [Operation(9, "key", 31, 32, "UNAVAILABLE")]
+        self.history.faults = [Fault(index, "kill_empty", 5, 9) for index in range(6)]
+        self.history.faults.append(Fault(10, "pause", 4, 40))
+        self.assert_failed_checks(promises.check_saved_is_found)
+
+    def test_throttled_replicas_excuse_only_busy(self) -> None:
+        self.history.lookups = [Operation(9, "key", 10, 11, "BUSY")]
+        self.history.faults = [Fault(index, THROTTLE_KIND, 9, 12) for index in range(3)]
+        self.assert_failed_checks()
+        self.history.lookups[0].status = "UNAVAILABLE"
+        self.assert_failed_checks(promises.check_saved_is_found)
+        self.history.lookups[0].status = "BUSY"
+        self.history.faults.pop()
+        self.assert_failed_checks(promises.check_saved_is_found)
+
+    def test_restarted_reader_must_succeed_once_its_api_replies(self) -> None:
+        self.history.lookups = [Operation(9, "key", 10, 11, "UNAVAILABLE")]
+        self.history.faults = [Fault(9, "kill_kept", 4, 10.5)]
+        self.assert_failed_checks()
+        self.history.faults[0].end_time = 9.5
+        self.assert_failed_checks(promises.check_saved_is_found)
+
+    def test_version_rollback_of_router_record_fails(self) -> None:
+        self.store_router_record(20, version=2)
         self.history.router_lookups = [
-            Operation(9, "other", 10, 11, "FOUND", 2),
-            Operation(9, "other", 12, 13, "FOUND", 1),
+            Operation(9, "other", 10, 11, "FOUND", 2, 92),
+            Operation(9, "other", 12, 13, "FOUND", 1, 90),
         ]
         self.assert_failed_checks(promises.check_reads_are_monotonic)
 
@@ -226,7 +321,7 @@ class PromisesTest(unittest.TestCase):
     def test_missing_router_record_fails(self) -> None:
         self.history.router_keys = ["other"]
         self.history.router_lookups = [Operation(9, "other", 10, 11, "NOT_FOUND")]
-        self.assert_failed_checks(promises.check_router_is_found)
+        self.assert_failed_checks(router_records.check_router_is_found)
 
     def test_unanswered_missing_key_fails(self) -> None:
         self.history.lookups.append(Operation(9, "other", 10, 11, "BUSY"))
@@ -315,3 +410,16 @@ class PromisesTest(unittest.TestCase):
         self.assert_failed_checks()
         lookup.router = self.lookup.router
         self.assert_failed_checks(promises.check_reads_are_monotonic)
+
+    def test_retired_key_works_only_once_all_retirements_are_lost(self) -> None:
+        publish = Operation(8, "key", 95, 96, "SAVED", 1, 185, "stolen")
+        self.history.publishes.append(replace(publish, uses_retired_key=True))
+        self.history.lookups = [Operation(10, "key", 97, 98, "FOUND", 1, 185, "stolen")]
+        for loss_count, expected in ((7, False), (8, True)):
+            self.history.faults = [
+                Fault(index, "kill_without_retirements", 93, 94)
+                for index in range(loss_count)
+            ]
+            for check in promises.RETIRED_KEY_CHECKS:
+                verdicts = check(self.history)
+                self.assertEqual(expected, all(each.passed for each in verdicts))

@@ -61,7 +61,15 @@ class Workload:
         while not self.stop.wait(SNAPSHOT_INTERVAL_SECONDS):
             start_time = time.time()
             stores = [
-                router.store.read_versions() if router.is_floodfill else None
+                self._read_versions(router) if router.is_floodfill else None
                 for router in routers
             ]
             self.history.snapshots.append(Snapshot(start_time, time.time(), stores))
+
+    def _read_versions(self, router: Router) -> dict[str, int] | None:
+        records = router.store.read_records()
+        if records is None:
+            return None
+        for routing_key, (version, expiry_time) in records.items():
+            self.history.stored_expiry_times[f"{routing_key}:{version}"] = expiry_time
+        return {routing_key: version for routing_key, (version, _) in records.items()}
