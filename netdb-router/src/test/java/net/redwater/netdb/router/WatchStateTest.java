@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.ServiceRecord;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,15 @@ class WatchStateTest {
                                 NOT_FOUND)
                         .map(result -> state.acceptResult(result, 0)))
                 .containsExactly(true, false, true, false, true, false, false, true, false, true);
+    }
+
+    @Test
+    void deliversARouterRecordOnlyWhenItChanges() {
+        assertThat(Stream.of(false, false, true)
+                        .map(floodfill -> new RouterRecord(new byte[32], null, floodfill, Map.of()))
+                        .map(body -> new LookupResult.Found(true, 1, Instant.ofEpochMilli(LIFETIME_MILLIS), body))
+                        .map(result -> state.acceptResult(result, 0)))
+                .containsExactly(true, false, true);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.record;
 
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -40,6 +42,20 @@ public record RouterRecord(
         ByteWriter writer = writeFixedFields(encryptionKey, endpoint, floodfill);
         RecordOptions.write(options, writer);
         return writer.toByteArray();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RouterRecord record
+                && Arrays.equals(encryptionKey, record.encryptionKey)
+                && Objects.equals(endpoint, record.endpoint)
+                && floodfill == record.floodfill
+                && options.equals(record.options);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(Arrays.hashCode(encryptionKey), endpoint, floodfill, options);
     }
 
     private static ByteWriter writeFixedFields(byte[] encryptionKey, @Nullable Endpoint endpoint, boolean floodfill) {
