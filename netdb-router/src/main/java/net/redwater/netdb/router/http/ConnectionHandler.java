@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -115,7 +116,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     }
 
     private void enqueueResponse(ChannelHandlerContext context, boolean hasToken, PendingResponse response) {
-        if (!context.channel().isActive()) {
+        if (!canRespond(context)) {
             return;
         }
         continueDeferred = false;
@@ -139,6 +140,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         }
     }
 
+    /** During a lingering close, requests still arrive. They must not be executed, since no response can be sent. */
+    private static boolean canRespond(ChannelHandlerContext context) {
+        return context.channel().isActive()
+                && !(context.channel() instanceof DuplexChannel duplex && duplex.isOutputShutdown());
+    }
+
     private void writeNextResponse(ChannelHandlerContext context) {
         pendingResponses
                 .element()
@@ -158,7 +165,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
     private void handleResponseWritten(ChannelHandlerContext context) {
         pendingResponses.remove();
         releasePipeliningPermits(Math.max(0, pendingResponses.size() - 1));
-        if (!pendingResponses.isEmpty() && context.channel().isActive()) {
+        if (!pendingResponses.isEmpty() && canRespond(context)) {
             dispatchLeadingReads();
             writeNextResponse(context);
         } else if (continueDeferred) {

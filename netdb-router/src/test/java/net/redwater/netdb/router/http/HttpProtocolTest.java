@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import net.redwater.netdb.router.LoopbackNetwork;
 import net.redwater.netdb.router.config.EndpointText;
 import org.junit.jupiter.api.AfterEach;
@@ -121,6 +122,23 @@ final class HttpProtocolTest {
     @Test
     void refusalReachesClientThatSendsWholeBodyBeforeReading() throws IOException {
         assertThat(postBody(20_000_000)).startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void executesNoRequestBehindARefusalThatClosesTheConnection() throws IOException {
+        AtomicInteger changeCount = new AtomicInteger();
+        routes.addRoute(
+                HttpMethod.POST, "/v1/change", request -> createResponse("change " + changeCount.incrementAndGet()));
+        String change = "POST /v1/change HTTP/1.1\r\n" + HOST + AUTHORIZATION + "Content-Length: 0\r\n\r\n";
+        int bodyLength = RequestAggregator.MAX_BODY_BYTES + 1;
+        try (Socket socket = openConnection("POST /v1/length HTTP/1.1\r\n" + HOST + AUTHORIZATION + CLOSE
+                + "Content-Length: " + bodyLength + "\r\n\r\n" + "x".repeat(bodyLength) + change)) {
+            assertThat(createReader(socket).lines().filter(line -> line.contains("HTTP/1.1")))
+                    .containsExactly("HTTP/1.1 413 Request Entity Too Large");
+
+            // The server has one thread, which reads the earlier connection first.
+            assertThat(sendRequest("POST /v1/change", HOST + AUTHORIZATION, "")).contains("change 1");
+        }
     }
 
     @Test
