@@ -2,6 +2,7 @@ package net.redwater.netdb.cli;
 
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -96,6 +97,7 @@ public final class NetdbCommand {
         CommandLine commandLine = new CommandLine(new NetdbCommand());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
         return commandLine
+                .registerConverter(Path.class, toConverter(NetdbCommand::parsePath))
                 .registerConverter(LookupTarget.class, toConverter(LookupTarget::parse))
                 .registerConverter(ServiceAddress.class, toConverter(ServiceAddress::parse))
                 .registerConverter(EntryPoint.class, toConverter(ServiceRecordOptions::parseEntryPoint))
@@ -151,5 +153,13 @@ public final class NetdbCommand {
         public String[] getVersion() {
             return new String[] {"netdb " + NetdbCommand.class.getPackage().getImplementationVersion()};
         }
+    }
+
+    /** An unset shell variable gives an empty argument, which Java would read as the working directory. */
+    private static Path parsePath(String text) {
+        if (text.isEmpty()) {
+            throw new IllegalArgumentException("the path is empty; write . for the working directory");
+        }
+        return Path.of(text);
     }
 }

@@ -64,6 +64,11 @@ final class NetdbCommandTest {
     }
 
     @Test
+    void emptyPathIsRefused() {
+        runCommand("status", "--data-dir", "").assertBadInput("--data-dir", "the path is empty");
+    }
+
+    @Test
     void mistypedAddressFailsItsChecksum() throws IOException {
         char[] address = runCommand("keygen", "--out", directory.resolve("service.key"))
                 .stdout()
