@@ -38,8 +38,11 @@ copies' row counts, and `state.db` gets no `integrity_check`. A row whose checks
 
 `RowChecksums` also verifies each column's type, and the steps above pass. The same sweep then left 2 unreported flips: one changed a
 restriction's value, and one made a registration undeletable. A cleared bit of an index leaf's cell count still left a healthy host with 99 of 100 registrations.
-So the table is also rebuilt whenever `integrity_check` fails, and that case passes. The sweep was not repeated after this. A checksum that a flip turns
-into `NULL` still counts as one of schema version 1.
+So the table is also rebuilt whenever `integrity_check` fails, and that case passes.
+
+A flip in a row's header could still turn its checksum into `NULL`, which counted as a row of schema version 1. The migration now marks such rows with the text
+`missing`, and `NULL` is damage. `RowBitFlipTest` sets such a checksum directly. It also flips every bit of one row's cells in the table and the index, but no flip of that
+row yields `NULL`, so that sweep passes without this change too.
 
 ## Cost
 

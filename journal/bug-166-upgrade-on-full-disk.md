@@ -30,4 +30,9 @@ Each failure ends the start. The renamed `records.db.corrupt` keeps its space.
 
 ## Fix
 
-No fix yet.
+A migration that fails for lack of space no longer ends the start. The router reads the file in its old schema, or an empty one as having no rows, and its writer
+repeats the migration before its first commit. Until then writes fail, and health says so, as on any full disk.
+
+## Cost
+
+Rows of `state.db` are not verified in a start that cannot migrate them.

@@ -83,6 +83,7 @@ public final class CorruptionCheck {
                     return Optional.of(result.replace('\n', ' '));
                 }
             }
+            SqliteSchema.migrateSchema(connection);
             // Changes no row, but needs every column, the primary key and the permission to write.
             statement.execute("""
                     INSERT INTO entries SELECT namespace, table_name, key, value, checksum FROM entries WHERE 0

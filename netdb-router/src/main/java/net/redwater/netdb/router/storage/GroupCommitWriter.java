@@ -38,10 +38,6 @@ final class GroupCommitWriter {
     /** How long a stall is reported after its end, unless a prompt commit follows. A slow disk must not look healthy between commits. */
     private static final Duration STALL_REPORT_DURATION = Duration.ofSeconds(30);
 
-    private interface SqlAction {
-        void execute() throws SQLException;
-    }
-
     /** The writes up to {@code sequence} that have had no attempt yet. */
     private record Batch(List<Write> writes, long sequence, boolean last) {}
 
@@ -73,6 +69,7 @@ final class GroupCommitWriter {
     private final WriteBacklog failedWrites = new WriteBacklog();
     private @Nullable DeletedDataPurge pendingPurge;
     private long nextPurgeTimeNanos;
+    private boolean schemaMigrated;
 
     private volatile boolean lastPurgeFailed;
 
@@ -266,7 +263,7 @@ final class GroupCommitWriter {
         workStartNanos = OptionalLong.empty();
     }
 
-    private boolean tryExecute(SqlAction action) {
+    private boolean tryExecute(Transactions.SqlAction action) {
         try {
             action.execute();
             return true;
@@ -279,26 +276,20 @@ final class GroupCommitWriter {
         }
     }
 
-    /** Uses explicit statements: after a full disk SQLite rolls back by itself, which JDBC's commit state misses. */
     private void commitBatch(List<Write> batch) throws SQLException {
+        if (!schemaMigrated) {
+            SqliteSchema.migrateSchema(connection);
+            schemaMigrated = true;
+        }
         if (batch.size() == 1) {
             executeStatement(batch.get(0).sql(), batch.get(0).parameters());
             return;
         }
-        try {
-            executeStatement("BEGIN IMMEDIATE", List.of());
+        Transactions.executeTransaction(sql -> executeStatement(sql, List.of()), () -> {
             for (Write write : batch) {
                 executeStatement(write.sql(), write.parameters());
             }
-            executeStatement("COMMIT", List.of());
-        } catch (SQLException exception) {
-            try {
-                executeStatement("ROLLBACK", List.of());
-            } catch (SQLException alreadyRolledBack) {
-                exception.addSuppressed(alreadyRolledBack);
-            }
-            throw exception;
-        }
+        });
     }
 
     private void executeStatement(String sql, List<Object> parameters) throws SQLException {

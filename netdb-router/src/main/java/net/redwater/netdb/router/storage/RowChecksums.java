@@ -26,8 +26,12 @@ public final class RowChecksums {
     private static final String INDEX_COPY = "entries INDEXED BY sqlite_autoindex_entries_1";
     private static final String CHECKSUM = "row_checksum(namespace, table_name, key, value)";
 
-    /** A row of schema version 1 has no checksum. */
-    private static final String IS_INTACT = "(checksum IS NULL OR checksum = " + CHECKSUM + ")";
+    private static final String LACKS_CHECKSUM = "checksum IS " + SqliteSchema.MISSING_CHECKSUM;
+    private static final String IS_INTACT = "(" + LACKS_CHECKSUM + " OR checksum IS " + CHECKSUM + ")";
+
+    /** A damaged copy of a row of which the other copy is damaged too. */
+    private static final String IS_LOST =
+            "NOT " + IS_INTACT + " AND NOT EXISTS (SELECT 1 FROM intact WHERE intact.checksum = entries.checksum)";
 
     /** One bit distinguishes a text from a blob. The checksum reads both alike, but a query for one does not match the other. */
     private static final String IS_DAMAGED = "(NOT " + IS_INTACT
@@ -47,6 +51,10 @@ public final class RowChecksums {
     public static void repairRows(Path file, LossListener listener) throws IOException {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
+            if (!SqliteSchema.isCurrent(connection)) {
+                // The migration could not be written yet, so no row has a checksum.
+                return;
+            }
             Function.create(connection, "row_checksum", new ChecksumFunction());
             // The first check finds rows that the index lacks.
             if (hasRow(statement, "pragma_integrity_check", "integrity_check != 'ok'")
@@ -55,8 +63,8 @@ public final class RowChecksums {
                 LOG.warn("{} has damaged rows, and is rebuilt", file);
                 rebuildTable(statement, listener);
             }
-            if (hasRow(statement, TABLE_COPY, "checksum IS NULL")) {
-                statement.execute("UPDATE entries SET checksum = " + CHECKSUM + " WHERE checksum IS NULL");
+            if (hasRow(statement, TABLE_COPY, LACKS_CHECKSUM)) {
+                statement.execute("UPDATE entries SET checksum = " + CHECKSUM + " WHERE " + LACKS_CHECKSUM);
             }
         } catch (SQLException exception) {
             throw new IOException("cannot open " + file + ": " + exception.getMessage(), exception);
@@ -89,8 +97,7 @@ public final class RowChecksums {
                     "INSERT OR IGNORE INTO intact SELECT " + TYPED_COLUMNS + " FROM " + source + " WHERE " + IS_INTACT);
         }
         try (ResultSet rows = statement.executeQuery(
-                "SELECT namespace, table_name, count(*) FROM " + TABLE_COPY + " WHERE NOT " + IS_INTACT
-                        + " AND checksum NOT IN (SELECT checksum FROM intact WHERE checksum IS NOT NULL) GROUP BY 1, 2")) {
+                "SELECT namespace, table_name, count(*) FROM " + TABLE_COPY + " WHERE " + IS_LOST + " GROUP BY 1, 2")) {
             while (rows.next()) {
                 LOG.error("Damaged rows of the table {} that are deleted: {}", rows.getString(2), rows.getLong(3));
                 listener.handleLoss(rows.getLong(1), String.valueOf(rows.getString(2)));
@@ -98,9 +105,9 @@ public final class RowChecksums {
         }
         // The key of a restriction still shows that its service is private, so the row stays with an empty value.
         for (String source : List.of(TABLE_COPY, INDEX_COPY)) {
-            statement.execute("INSERT OR IGNORE INTO intact SELECT namespace, table_name, key, x'', NULL FROM " + source
-                    + " WHERE table_name = '" + Storage.Table.RESTRICTIONS + "' AND NOT " + IS_INTACT
-                    + " AND checksum NOT IN (SELECT checksum FROM intact WHERE checksum IS NOT NULL)");
+            statement.execute("INSERT OR IGNORE INTO intact SELECT namespace, table_name, key, x'', "
+                    + SqliteSchema.MISSING_CHECKSUM + " FROM " + source + " WHERE table_name = '"
+                    + Storage.Table.RESTRICTIONS + "' AND " + IS_LOST);
         }
         statement.execute("DELETE FROM entries");
         statement.execute("INSERT INTO entries SELECT * FROM intact");

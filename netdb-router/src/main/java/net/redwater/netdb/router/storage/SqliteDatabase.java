@@ -26,8 +26,8 @@ public final class SqliteDatabase implements AutoCloseable {
     private static final String UPSERT =
             "INSERT INTO entries VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = excluded.value, checksum = excluded.checksum";
     private static final String DELETE = "DELETE FROM entries WHERE namespace = ? AND table_name = ? AND key = ?";
-    private static final String COPY =
-            "INSERT INTO entries SELECT ?, table_name, key, value, NULL FROM entries WHERE namespace = ?";
+    private static final String COPY = "INSERT INTO entries SELECT ?, table_name, key, value, "
+            + SqliteSchema.MISSING_CHECKSUM + " FROM entries WHERE namespace = ?";
 
     /** Changes nothing, and succeeds once all earlier writes have. */
     private static final String BARRIER = "DELETE FROM entries WHERE namespace = ? AND 0";
@@ -134,12 +134,17 @@ public final class SqliteDatabase implements AutoCloseable {
     }
 
     private synchronized void loadTable(long namespace, Storage.Table table, BiConsumer<byte[], byte[]> entryConsumer) {
-        try (PreparedStatement statement = readConnection.prepareStatement(SELECT)) {
-            statement.setLong(1, namespace);
-            statement.setString(2, table.name());
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    entryConsumer.accept(rows.getBytes(1), rows.getBytes(2));
+        try {
+            if (SqliteSchema.isEmpty(readConnection)) {
+                return;
+            }
+            try (PreparedStatement statement = readConnection.prepareStatement(SELECT)) {
+                statement.setLong(1, namespace);
+                statement.setString(2, table.name());
+                try (ResultSet rows = statement.executeQuery()) {
+                    while (rows.next()) {
+                        entryConsumer.accept(rows.getBytes(1), rows.getBytes(2));
+                    }
                 }
             }
         } catch (SQLException exception) {

@@ -6,12 +6,16 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Set;
+import net.redwater.netdb.core.runtime.Storage;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
 /** Opens connections, and creates, migrates or verifies the file's schema. */
 final class SqliteSchema {
+    /** The checksum of a row that has not been given one yet, as an SQL literal. A damaged row header can yield NULL, but not this. */
+    static final String MISSING_CHECKSUM = "'missing'";
+
     private static final int VERSION = 2;
 
     private static final String CREATE_TABLE = """
@@ -28,12 +32,19 @@ final class SqliteSchema {
             SQLiteErrorCode.SQLITE_IOERR_SHMOPEN,
             SQLiteErrorCode.SQLITE_CANTOPEN);
 
+    private static final Set<Integer> WRITE_FAILURE_CODES = Set.of(
+            SQLiteErrorCode.SQLITE_FULL.code,
+            SQLiteErrorCode.SQLITE_IOERR.code,
+            SQLiteErrorCode.SQLITE_CANTOPEN.code,
+            SQLiteErrorCode.SQLITE_BUSY.code);
+
     private SqliteSchema() {}
 
     /**
      * Opens a connection whose commits return only after an fsync. Even a read needs the index of the write-ahead log. If its
      * {@code -shm} file cannot be allocated, as on a full disk, the index is kept in memory. Later connections of this process share
-     * it, and other processes are locked out until the last one is closed.
+     * it, and other processes are locked out until the last one is closed. If the disk takes no writes, the schema stays as it is, and
+     * {@link #migrateSchema} must precede any write.
      */
     static Connection openConnection(Path file) throws SQLException {
         SqliteNativeLibrary.ensureLoaded(file.resolveSibling("."));
@@ -50,23 +61,26 @@ final class SqliteSchema {
 
     private static Connection openConnection(String url) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
-        config.setJournalMode(SQLiteConfig.JournalMode.WAL);
         config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
         config.enableFullSync(true); // On macOS a plain fsync leaves data in the drive's cache.
         config.setGetGeneratedKeys(false); // Otherwise the driver runs a query after each insert.
         config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true"); // Overwrites deleted rows.
         config.setTempStore(SQLiteConfig.TempStore.MEMORY); // VACUUM must not copy service keys to a temporary file.
         Connection connection = config.createConnection(url);
-        try (Statement statement = connection.createStatement()) {
-            int version = readVersion(statement);
-            if (version == 0 || version == 1) {
-                statement.execute("BEGIN IMMEDIATE");
-                statement.execute(version == 0 ? CREATE_TABLE : "ALTER TABLE entries ADD COLUMN checksum INTEGER");
-                statement.execute("PRAGMA user_version = " + VERSION);
-                statement.execute("COMMIT");
-            } else if (version != VERSION) {
+        try {
+            int version = readVersion(connection);
+            if (version < 0 || version > VERSION) {
                 throw new SQLException("schema version is " + version + ", but this release supports version " + VERSION
                         + "; a newer release wrote the file, or its header is damaged");
+            }
+            try {
+                migrateSchema(connection);
+            } catch (SQLException exception) {
+                if (!WRITE_FAILURE_CODES.contains(exception.getErrorCode())) {
+                    throw exception;
+                }
+                // Throws if the file has become unreadable, because its new write-ahead log has no index.
+                readVersion(connection);
             }
             return connection;
         } catch (SQLException exception) {
@@ -75,8 +89,43 @@ final class SqliteSchema {
         }
     }
 
-    private static int readVersion(Statement statement) throws SQLException {
-        try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
+    /** Creates or migrates the table. It writes nothing if the schema is current. */
+    static void migrateSchema(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("PRAGMA journal_mode = WAL");
+            int version = readVersion(connection);
+            if (version == VERSION) {
+                return;
+            }
+            Transactions.executeTransaction(statement::execute, () -> {
+                if (version == 0) {
+                    statement.execute(CREATE_TABLE);
+                } else {
+                    statement.execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
+                    // Records are verified by their signatures, and rewriting them could double the file.
+                    statement.execute("UPDATE entries SET checksum = " + MISSING_CHECKSUM + " WHERE table_name != '"
+                            + Storage.Table.RECORDS + "'");
+                }
+                statement.execute("PRAGMA user_version = " + VERSION);
+            });
+        }
+    }
+
+    static boolean isCurrent(Connection connection) throws SQLException {
+        return readVersion(connection) == VERSION;
+    }
+
+    /** Returns whether the file is new, and its table could not be created yet. */
+    static boolean isEmpty(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SELECT 1 FROM sqlite_schema")) {
+            return !rows.next();
+        }
+    }
+
+    private static int readVersion(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("PRAGMA user_version")) {
             return row.next() ? row.getInt(1) : 0;
         }
     }
