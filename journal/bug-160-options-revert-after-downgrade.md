@@ -25,12 +25,20 @@ Control: without the change in step 2, the router has `tcp=third`.
 Earlier releases neither update nor delete `options.changes`, and store no change count. `MirroredRow` therefore finds the file ahead of the
 database, and `RouterOptions` overwrites the newer row with the file's value.
 
-## Test
-
-`UpgradeFaultTest.optionsThatWereSetDuringADowngradeOutlastTheNextUpgrade`.
-
 ## Fix
 
-Open. The changelog's downgrade now replaces the whole directory, which removes the file. If only the databases are replaced, two histories leave the same files: an
-earlier release changed the options after the upgrade, or a backup from before that release's last change was restored. The first needs the database's options,
-and the second the file's. Only the network's record of the router could tell them apart, and that was not tried.
+Two histories leave the same files: an earlier release changed the options after the upgrade, or a backup from before the upgrade was restored. The record that the
+router published last tells them apart. If `options.changes` is ahead of other options in `state.db`, the router looks that record up before its first publish,
+and keeps the database's options if the record has them. Changes that arrive meanwhile apply to both candidates.
+
+Without a record, as after a stop of over 66 minutes, the file's options win. No router can then tell the histories apart. The changelog's downgrade replaces the
+whole directory, and needs none of this.
+
+## Test
+
+`UpgradeFaultTest.optionsThatWereSetDuringADowngradeOutlastTheNextUpgrade`, and `optionsOutlastTheRestoreOfABackupFromBeforeTheUpgrade` for the other history. As an
+expected failure, the first had changed only the database. No right fix could pass that, since it equals the second history; it now also publishes the options.
+
+## Cost
+
+After such a start, the first publish waits for a lookup, for at most 70 s. Until then `GET /v1/options` shows the file's options.

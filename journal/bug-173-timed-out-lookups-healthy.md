@@ -15,6 +15,7 @@ and publishes that `DurabilityGate` fails, are not counted either.
 
 **Test.** `LookupTimeoutHealthTest`.
 
-**Fix.** A lookup that reaches a timeout of 2 s or more counts as a failure. Calls that the dispatcher refuses are still not counted.
+**Fix.** A lookup that reaches a timeout of 2 s or more counts as a failure. So does a lookup or publish that exceeds the limit on calls; both are in the metrics too.
+A publish that `DurabilityGate` fails is not counted, because health names the failing disk itself.
 
 **Cost.** None.

@@ -29,6 +29,7 @@ final class CallDispatcher {
 
     private final Executor loop;
     private final CallbackPool callbackPool;
+    private volatile Consumer<Failure.Busy> publishRefusalListener = refusal -> {};
 
     /** Calls that the loop has not taken yet. Cancelled ones count too, which bounds the loop's queue. */
     private final AtomicInteger queuedCallCount = new AtomicInteger();
@@ -89,8 +90,18 @@ final class CallDispatcher {
         return call.future;
     }
 
+    /** {@code listener} learns of each publish that exceeds the limit on calls, on a callback thread. */
+    void setPublishRefusalListener(Consumer<Failure.Busy> listener) {
+        publishRefusalListener = listener;
+    }
+
     CompletableFuture<PublishResult> submitPublish(Consumer<Consumer<PublishResult>> operation) {
-        return submitOperation(operation, failure -> failure);
+        return submitOperation(operation, failure -> {
+            if (failure instanceof Failure.Busy refusal) {
+                publishRefusalListener.accept(refusal);
+            }
+            return failure;
+        });
     }
 
     /**

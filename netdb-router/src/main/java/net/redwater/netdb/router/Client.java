@@ -95,7 +95,13 @@ public final class Client implements AutoCloseable {
                             watches.handleResult(target, result);
                             callback.accept(result);
                         }),
-                        failure -> failure),
+                        failure -> {
+                            if (failure instanceof Failure.Busy refusal) {
+                                recorder.andThen(metrics::recordLookupHealth)
+                                        .accept(ResultMapper.toOperationResult(refusal));
+                            }
+                            return failure;
+                        }),
                 timeout,
                 () -> {
                     // The core reports no result for a cancelled lookup.

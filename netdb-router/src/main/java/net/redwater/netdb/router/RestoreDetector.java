@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublishObserver;
-import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.router.config.PrivateFiles;
 
 /**
@@ -45,16 +44,15 @@ final class RestoreDetector implements AutoCloseable {
                 result -> hasSaved = hasSaved || result instanceof OperationResult.Saved);
     }
 
-    /** Runs on the loop before {@code node} starts. {@code restoreCallback} runs there too. */
-    void checkOwnRecord(RouterNode node, Runnable restoreCallback) {
-        if (stopVersion != 0) {
-            node.lookupPreviousRecord(result -> {
-                if (result instanceof OperationResult.Found found
-                        && found.record().getHeader().version() > stopVersion) {
-                    restoreCallback.run();
-                }
-            });
-        }
+    boolean hasStopVersion() {
+        return stopVersion != 0;
+    }
+
+    /** {@code previousRecord} is the result of a lookup of the router's own record, before this run's first publish. */
+    boolean isRestoreProven(OperationResult previousRecord) {
+        return hasStopVersion()
+                && previousRecord instanceof OperationResult.Found found
+                && found.record().getHeader().version() > stopVersion;
     }
 
     /** Runs after the loop has stopped. Only a save shows that this run's versions exceed those of all earlier runs. */

@@ -49,4 +49,8 @@ final class ResultMapper {
                 unavailable.message(),
                 Optional.ofNullable(unavailable.lastKnown()).map(ResultMapper::toFound));
     }
+
+    static OperationResult toOperationResult(Failure.Busy refusal) {
+        return new OperationResult.Busy(refusal.retryAfter().toMillis(), refusal.message());
+    }
 }

@@ -70,6 +70,7 @@ public final class Router implements AutoCloseable {
     /** Runs on the loop, like all code that touches the core. */
     private Router(
             RouterResources resources,
+            CallDispatcher dispatcher,
             NetworkDefinition network,
             RouterConfig config,
             RouterIdentity identity,
@@ -81,7 +82,7 @@ public final class Router implements AutoCloseable {
         this.apiToken = apiToken;
         UdpSocket socket = resources.getSocket();
         environment = resources.createEnvironment();
-        dispatcher = new CallDispatcher(resources.getScheduler());
+        this.dispatcher = dispatcher;
         duplicateDetector = new DuplicateDetector(environment, resources.createOwnPublishObserver());
         node = new RouterNode(
                 environment,
@@ -90,6 +91,8 @@ public final class Router implements AutoCloseable {
                 config.createNodeOptions(socket.getLocalEndpoint(), new MembershipCache()),
                 duplicateDetector);
         operationMetrics = new OperationMetrics();
+        dispatcher.setPublishRefusalListener(
+                refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));
         RouterSampler sampler = new RouterSampler(
                 environment, this::createStatus, socket::getTraffic, this::countServices, operationMetrics);
         monitor = new Monitor(operationMetrics, () -> dispatcher.submitQuery(sampler::takeSnapshot));
@@ -109,7 +112,12 @@ public final class Router implements AutoCloseable {
         // The advertised address may be assigned to this host, or removed, at any time.
         socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
         node.runOnFirstTable(resources::deleteFirstStartMarker);
-        resources.checkForRestore(node);
+        if (resources.needsPreviousRecord() || options.needsPreviousRecord()) {
+            node.lookupPreviousRecord(options.needsPreviousRecord() ? RouterOptions.MAX_DISPUTE_MILLIS : 0, result -> {
+                resources.handlePreviousRecord(result);
+                options.handlePreviousRecord(result);
+            });
+        }
         node.start(resources.isFirstStart());
         services.start();
         sampler.start();
@@ -136,12 +144,15 @@ public final class Router implements AutoCloseable {
         RouterIdentity identity = directory.loadIdentity();
         String apiToken = directory.readApiToken();
         RouterResources resources = new RouterResources(directory, config.resolveUdpListen(network));
+        CallDispatcher dispatcher = new CallDispatcher(resources.getScheduler());
         try {
             return CompletableFuture.supplyAsync(
-                            () -> new Router(resources, network, config, identity, apiToken), resources.getScheduler())
+                            () -> new Router(resources, dispatcher, network, config, identity, apiToken),
+                            resources.getScheduler())
                     .join();
         } catch (CompletionException exception) {
             resources.close();
+            dispatcher.close();
             throw new IOException(
                     "cannot start the router in " + dataDirectory + ": " + exception.getMessage(), exception);
         }

@@ -14,9 +14,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.record.RecordOptions;
+import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -24,6 +26,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.router.runtime.AsyncLogger;
 import net.redwater.netdb.router.storage.MirroredRow;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -33,6 +36,9 @@ import org.slf4j.Logger;
 public final class RouterOptions {
     /** The limit on the UTF-8 bytes of all names and values, plus 4 bytes per option. A larger record would not be sampled. */
     public static final int MAX_BYTES = RelayRecord.MAX_OPTION_BYTES;
+
+    /** How long the first publish may wait for the previous record. The floodfills may be starting too. */
+    static final long MAX_DISPUTE_MILLIS = 60_000;
 
     private static final Logger LOG = AsyncLogger.getLogger(RouterOptions.class);
     private static final byte[] STORAGE_KEY = "router-options".getBytes(StandardCharsets.US_ASCII);
@@ -54,6 +60,12 @@ public final class RouterOptions {
     private boolean writing;
     private Map<String, String> options = Map.of();
 
+    /** Set while it is unknown whether the options in {@code options.changes} are newer than those in {@code state.db}. */
+    private @Nullable Dispute dispute;
+
+    /** The options in {@code state.db} at the start, and with the changes since then. */
+    private record Dispute(Map<String, String> storedOptions, Map<String, String> changedOptions) {}
+
     /** Runs on the loop, and passes the stored options to {@code publisher}. */
     RouterOptions(
             CallDispatcher dispatcher,
@@ -71,15 +83,48 @@ public final class RouterOptions {
             }
         });
         storedValues.forEach(this::loadOptions);
+        Map<String, String> databaseOptions = options;
         mirror.findFileValue()
                 .filter(value -> mirror.wasRolledBack() || storedValues.isEmpty())
                 .ifPresent(value -> {
-                    LOG.warn(
-                            "state.db has lost a change of the router's options, which is restored from options.changes");
                     loadOptions(value);
-                    writeOptions(Storage.WriteCallback.NONE);
+                    if (storedValues.isEmpty() || options.equals(databaseOptions)) {
+                        restoreFromFile();
+                    } else {
+                        dispute = new Dispute(databaseOptions, databaseOptions);
+                    }
                 });
         publisher.accept(options, result -> {});
+    }
+
+    /** Returns whether the router's record in the network must be passed to {@link #handlePreviousRecord} before it is replaced. */
+    boolean needsPreviousRecord() {
+        return dispute != null;
+    }
+
+    /**
+     * An earlier release changes only {@code state.db}, which then looks like a backup beside {@code options.changes}. The record that
+     * the router published last shows which of them is newer.
+     */
+    void handlePreviousRecord(OperationResult result) {
+        Dispute resolved = dispute;
+        dispute = null;
+        if (resolved == null) {
+            return;
+        }
+        if (result instanceof OperationResult.Found found
+                && found.body() instanceof RouterRecord record
+                && record.options().equals(resolved.storedOptions())) {
+            setOptions(resolved.changedOptions(), unused -> {});
+            publisher.accept(options, unused -> {});
+        } else {
+            restoreFromFile();
+        }
+    }
+
+    private void restoreFromFile() {
+        LOG.warn("state.db has lost a change of the router's options, which is restored from options.changes");
+        writeOptions(Storage.WriteCallback.NONE);
     }
 
     /** Returns the current options, sorted by name. */
@@ -100,7 +145,7 @@ public final class RouterOptions {
     public CompletableFuture<PublishResult> replace(Map<String, String> newOptions, CallTimeout timeout) {
         Objects.requireNonNull(timeout, "timeout");
         Map<String, String> copy = Map.copyOf(newOptions);
-        return dispatcher.submitPublish(callback -> setOptions(copy, callback), timeout);
+        return dispatcher.submitPublish(callback -> changeOptions(unused -> copy, callback), timeout);
     }
 
     /** Like {@link #replace}, but removes {@code removedNames}, sets {@code changedOptions} and keeps the others, as one step. */
@@ -115,12 +160,14 @@ public final class RouterOptions {
         Map<String, String> changes = Map.copyOf(changedOptions);
         Set<String> removals = Set.copyOf(removedNames);
         return dispatcher.submitPublish(
-                callback -> {
-                    Map<String, String> merged = new HashMap<>(options);
-                    merged.keySet().removeAll(removals);
-                    merged.putAll(changes);
-                    setOptions(merged, callback);
-                },
+                callback -> changeOptions(
+                        current -> {
+                            Map<String, String> merged = new HashMap<>(current);
+                            merged.keySet().removeAll(removals);
+                            merged.putAll(changes);
+                            return merged;
+                        },
+                        callback),
                 timeout);
     }
 
@@ -130,6 +177,14 @@ public final class RouterOptions {
         } catch (MalformedMessageException exception) {
             LOG.error("The router's stored options are damaged, so set them again: {}", exception.getMessage());
         }
+    }
+
+    private void changeOptions(UnaryOperator<Map<String, String>> change, Consumer<PublishResult> callback) {
+        Map<String, String> newOptions = change.apply(options);
+        if (dispute != null && findRejection(newOptions).isEmpty()) {
+            dispute = new Dispute(dispute.storedOptions(), change.apply(dispute.changedOptions()));
+        }
+        setOptions(newOptions, callback);
     }
 
     private void setOptions(Map<String, String> newOptions, Consumer<PublishResult> callback) {

@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublishObserver;
-import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
@@ -53,6 +53,7 @@ final class RouterResources implements AutoCloseable {
     private final StorageMonitor recordStorage;
     private final StorageMonitor stateStorage;
     private final RollbackDetector registryStorage;
+    private final boolean hadRegistrations;
     private final MirroredRow optionsMirror;
     private final RestoreDetector restoreDetector;
 
@@ -75,6 +76,7 @@ final class RouterResources implements AutoCloseable {
             coreStateStorage = stateDatabase.createStorage(CORE_NAMESPACE, scheduler);
             stateStorage = createMonitor(stateDatabase, coreStateStorage);
             registryStorage = new RollbackDetector(stateDatabase, REGISTRY_NAMESPACE, scheduler, directoryPath);
+            hadRegistrations = registryStorage.hasChanges();
             optionsMirror = new MirroredRow(
                     stateDatabase,
                     REGISTRY_NAMESPACE,
@@ -125,10 +127,15 @@ final class RouterResources implements AutoCloseable {
         return restoreDetector.createObserver();
     }
 
-    /** Reports a restore of the whole directory, if a service was ever registered in it. Runs before {@code node} starts. */
-    void checkForRestore(RouterNode node) {
-        if (registryStorage.hasChanges()) {
-            restoreDetector.checkOwnRecord(node, registryStorage::reportRestore);
+    /** Returns whether the router's record in the network must be passed to {@link #handlePreviousRecord} before it is replaced. */
+    boolean needsPreviousRecord() {
+        return hadRegistrations && restoreDetector.hasStopVersion();
+    }
+
+    /** Reports a restore of the whole directory, if a service was ever registered in it. */
+    void handlePreviousRecord(OperationResult result) {
+        if (hadRegistrations && restoreDetector.isRestoreProven(result)) {
+            registryStorage.reportRestore();
         }
     }
 

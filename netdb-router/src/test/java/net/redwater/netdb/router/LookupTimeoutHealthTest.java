@@ -29,4 +29,24 @@ class LookupTimeoutHealthTest {
             dispatcher.close();
         }
     }
+
+    @Test
+    void lookupsThatKeepExceedingTheLimitOnCallsAreAProblem() throws InterruptedException {
+        CallDispatcher dispatcher = new CallDispatcher(task -> {});
+        OperationMetrics metrics = new OperationMetrics();
+        Client client = Client.open(dispatcher, metrics, () -> null, starter -> null, () -> {});
+        try {
+            for (int index = 0; index < CallDispatcher.MAX_PENDING_CALL_COUNT; index++) {
+                var unused = client.lookup(new RecordKey(1, 2, 3, index));
+            }
+            for (int index = 0; index < 3; index++) {
+                assertThat(client.lookup(new RecordKey(1, 2, 3, 4)).join()).isInstanceOf(Failure.Busy.class);
+                Thread.sleep(10_100);
+            }
+
+            assertThat(metrics.findProblems()).as("problems after 3 windows").isNotEmpty();
+        } finally {
+            dispatcher.close();
+        }
+    }
 }

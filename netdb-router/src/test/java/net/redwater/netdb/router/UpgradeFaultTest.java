@@ -12,9 +12,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.Set;
 import net.redwater.netdb.core.record.RecordOptions;
 import net.redwater.netdb.core.wire.ByteWriter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -26,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 class UpgradeFaultTest {
     @TempDir
     private static Path directory;
+
+    private static final Map<String, String> OLDER_OPTIONS = Map.of("tcp", "older");
+    private static final Map<String, String> NEWER_OPTIONS = Map.of("tcp", "newer");
 
     private static LoopbackNetwork network;
 
@@ -40,29 +43,35 @@ class UpgradeFaultTest {
     }
 
     @Test
-    @KnownIssue(bug = "160", failure = "options after the second upgrade")
     void optionsThatWereSetDuringADowngradeOutlastTheNextUpgrade() throws Exception {
         Path stateFile = createVersion1State("downgraded");
+        Path optionsFile = stateFile.resolveSibling("options.changes");
         byte[] backup = Files.readAllBytes(stateFile);
-        try (Router router = network.startRouter("downgraded")) {
-            LoopbackNetwork.waitForResult(
-                    "the options are saved",
-                    () -> router.getOptions().replace(Map.of("tcp", "older")),
-                    PublishResult.Saved.class::isInstance);
-        }
+        saveOptions("downgraded", OLDER_OPTIONS);
+        byte[] olderOptionsFile = Files.readAllBytes(optionsFile);
 
+        // An earlier release publishes its options, and changes only the database.
+        saveOptions("downgraded", NEWER_OPTIONS);
+        Files.write(optionsFile, olderOptionsFile);
         Files.write(stateFile, backup);
-        writeVersion1Options(stateFile, Map.of("tcp", "newer"));
+        writeVersion1Options(stateFile, NEWER_OPTIONS);
 
-        try (Router router = network.startRouter("downgraded")) {
-            assertThat(router.getOptions().get().join())
-                    .as("options after the second upgrade")
-                    .isEqualTo(Map.of("tcp", "newer"));
-        }
+        assertThat(publishCurrentOptions("downgraded")).isEqualTo(NEWER_OPTIONS);
     }
 
     @Test
-    @KnownIssue(bug = "166", failure = "exception of the start")
+    void optionsOutlastTheRestoreOfABackupFromBeforeTheUpgrade() throws Exception {
+        Path stateFile = createVersion1State("restored");
+        writeVersion1Options(stateFile, OLDER_OPTIONS);
+        byte[] backup = Files.readAllBytes(stateFile);
+        saveOptions("restored", NEWER_OPTIONS);
+
+        Files.write(stateFile, backup);
+
+        assertThat(publishCurrentOptions("restored")).isEqualTo(NEWER_OPTIONS);
+    }
+
+    @Test
     void startsAlthoughTheMigrationCannotBeWritten() throws Exception {
         Path stateFile = createVersion1State("unwritable");
 
@@ -74,6 +83,26 @@ class UpgradeFaultTest {
             Throwable exception = catchThrowable(() -> network.startRouter("unwritable"));
 
             assertThat(exception).as("exception of the start").isNull();
+        }
+    }
+
+    private static void saveOptions(String routerName, Map<String, String> options) throws Exception {
+        try (Router router = network.startRouter(routerName)) {
+            LoopbackNetwork.waitForResult(
+                    "the options are saved",
+                    () -> router.getOptions().replace(options),
+                    PublishResult.Saved.class::isInstance);
+        }
+    }
+
+    /** Starts the router, changes no option, and returns the options of the record that it publishes. */
+    private static Map<String, String> publishCurrentOptions(String routerName) throws Exception {
+        try (Router router = network.startRouter(routerName)) {
+            LoopbackNetwork.waitForResult(
+                    "the record is saved",
+                    () -> router.getOptions().update(Map.of(), Set.of()),
+                    PublishResult.Saved.class::isInstance);
+            return router.getOptions().get().join();
         }
     }
 

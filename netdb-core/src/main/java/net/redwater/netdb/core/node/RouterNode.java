@@ -53,6 +53,8 @@ import net.redwater.netdb.core.wire.RequestType;
  * survive is already durable, so a clean stop and a crash are the same.
  */
 public final class RouterNode {
+    private static final long PREVIOUS_RECORD_RETRY_MILLIS = 1000;
+
     private final Environment environment;
     private final NetworkDefinition network;
     private final RecordKey routerKey;
@@ -229,16 +231,30 @@ public final class RouterNode {
         clientFactory.createDirectClient(exchange.getDirectChannel()).lookup(routerKey, callback);
     }
 
-    /** Looks up the record of this router's last run. Call it before {@link #start}; the first publish waits for its result. */
-    public void lookupPreviousRecord(Consumer<OperationResult> callback) {
+    /**
+     * Looks up the record of this router's last run, and repeats a failed lookup for {@code retryMillis}. Call it before {@link #start};
+     * the first publish waits for its result.
+     */
+    public void lookupPreviousRecord(long retryMillis, Consumer<OperationResult> callback) {
         presence.pausePublishing();
+        schedulePreviousRecordLookup(0, environment.clock().getMonotonicMillis() + retryMillis, callback);
+    }
+
+    private void schedulePreviousRecordLookup(
+            long delayMillis, long deadlineMillis, Consumer<OperationResult> callback) {
         environment
                 .scheduler()
                 .schedule(
-                        0,
+                        delayMillis,
                         () -> lookupOwnRecord(result -> {
-                            callback.accept(result);
-                            presence.resumePublishing();
+                            boolean failed = result instanceof OperationResult.Unavailable
+                                    || result instanceof OperationResult.Busy;
+                            if (failed && environment.clock().getMonotonicMillis() < deadlineMillis) {
+                                schedulePreviousRecordLookup(PREVIOUS_RECORD_RETRY_MILLIS, deadlineMillis, callback);
+                            } else {
+                                callback.accept(result);
+                                presence.resumePublishing();
+                            }
                         }));
     }
 
