@@ -22,6 +22,7 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,20 +194,20 @@ final class RetirementStore {
                         });
     }
 
+    /** Only damage deletes a row. The clock is not verified yet, the network file may be mistyped, and nobody publishes a retirement again. */
     private void loadEntry(byte[] key, byte[] value) {
         SignedRecord record;
         try {
-            record = validator.validateAuthentic(value);
-        } catch (InvalidRecordException exception) {
-            // The clock is not verified yet, and that reason is checked last.
-            record = exception.getReason() == RejectionReason.FUTURE_DATED
-                    ? SignedRecord.decode(environment.crypto(), value)
-                    : null;
+            record = SignedRecord.decode(environment.crypto(), value);
+        } catch (MalformedMessageException exception) {
+            record = null;
         }
-        if (record != null && Arrays.equals(key, record.getKey().toByteArray())) {
-            addEntry(record).durable = true;
-        } else {
+        if (record == null
+                || !record.isIntact(environment.crypto())
+                || !Arrays.equals(key, record.getKey().toByteArray())) {
             environment.storage().delete(Storage.Table.RETIREMENTS, key);
+        } else if (record.getHeader().networkId() == network.parameters().networkId()) {
+            addEntry(record).durable = true;
         }
     }
 
