@@ -1,16 +1,21 @@
 package net.redwater.netdb.core.floodfill;
 
 import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 
 /** Decides whether received bytes may be stored under a routing key as at least the version that was announced. */
 final class RecordAdmission {
+    /** No lifetime exceeds the rotation period of its network file. This bounds the hashes that one record can cost. */
+    private static final int MAX_LIVE_EPOCH_COUNT = 16;
+
     private final Environment environment;
     private final NetworkDefinition network;
     private final SettingsHistory history;
@@ -32,6 +37,9 @@ final class RecordAdmission {
     SignedRecord admitReplicated(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
         SignedRecord record = admitCopied(routingKey, announcedStamp, bytes);
+        RecordValidator.requireLifetime(
+                record.getHeader(),
+                history.getMaxLifetimeMillis(record.getHeader().type()));
         if (!network.parameters()
                 .isRetained(record.getHeader(), environment.clock().getWallTimeMillis())) {
             throw new InvalidRecordException(RejectionReason.EXPIRED);
@@ -39,22 +47,31 @@ final class RecordAdmission {
         return record;
     }
 
-    /** Admits a peer's record of any age, because both clocks may be ahead, and a catch-up must not leave it out (R7). */
+    /**
+     * Admits a peer's record of any age and lifetime, which a catch-up must not leave out (R7): both clocks may be ahead, and a new disk
+     * knows no earlier network file. Its retention does not depend on its own lifetime.
+     */
     SignedRecord admitCopied(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        SignedRecord record = validator.validateAuthentic(bytes);
-        RecordValidator.requireLifetime(
-                record.getHeader(),
-                history.getMaxLifetimeMillis(record.getHeader().type()));
-        return requireMatch(routingKey, announcedStamp, record);
+        return requireMatch(routingKey, announcedStamp, validator.validateAuthentic(bytes));
     }
 
     private SignedRecord requireMatch(RoutingKey routingKey, VersionStamp announcedStamp, SignedRecord record)
             throws InvalidRecordException {
         if (announcedStamp.isNewerThan(record.getStamp())
-                || !history.getRoutingKeys(record).contains(routingKey)) {
+                || !(history.getRoutingKeys(record).contains(routingKey) || isLiveUnderKey(record, routingKey))) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;
+    }
+
+    private boolean isLiveUnderKey(SignedRecord record, RoutingKey routingKey) {
+        RecordHeader header = record.getHeader();
+        EpochSchedule schedule = network.epochSchedule();
+        long rotationCount = schedule.getEpoch(record.getKey(), header.expiresAtMillis())
+                - schedule.getEpoch(record.getKey(), header.publishTimeMillis());
+        return rotationCount < MAX_LIVE_EPOCH_COUNT
+                && network.getRoutingKeys(environment.crypto(), record, header.expiresAtMillis())
+                        .contains(routingKey);
     }
 }
