@@ -36,6 +36,7 @@ final class AntiEntropy {
     private final Map<Long, Peer> peersByPosition = new LinkedHashMap<>();
     private ReplicaRange range = ReplicaRange.EMPTY;
     private long reportRevision;
+    private boolean firstReportsUrgent;
 
     /** {@code sessionListener} runs after each session, whether it succeeded or not. */
     AntiEntropy(
@@ -103,6 +104,16 @@ final class AntiEntropy {
         if (peer != null && peer.startMillis >= minStartMillis) {
             peer.expedited = true;
             peer.scheduleSessionBy(peer.endMillis + URGENT_RETRY_DELAY_MILLIS);
+        }
+    }
+
+    /** From now on, retries without a backoff until each peer has had one successful session. */
+    void expediteFirstReports() {
+        if (!firstReportsUrgent) {
+            firstReportsUrgent = true;
+            peersByPosition.values().stream()
+                    .filter(peer -> peer.report == null)
+                    .forEach(peer -> peer.scheduleSessionBy(getNowMillis() + peer.spreadMillis));
         }
     }
 
@@ -194,7 +205,7 @@ final class AntiEntropy {
             retryMillis = endMillis + backoff.generateDelayMillis();
             if (equals(peersByPosition.get(contact.getPosition()))) {
                 schedulePeriodicSession();
-                if (expedited && newReport == null) {
+                if (newReport == null && (expedited || (firstReportsUrgent && report == null))) {
                     scheduleSessionBy(startMillis + URGENT_RETRY_DELAY_MILLIS);
                 }
                 sessionListener.run();

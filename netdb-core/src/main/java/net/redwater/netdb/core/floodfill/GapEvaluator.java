@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.KeyRegion;
+import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,13 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
         boolean isWaiting = nowMillis < gap.startMillis() + SLOW_PEER_TIMEOUT_MILLIS
                 && findUnheardPositions(gap, region).stream().anyMatch(gap::isCurrentMember);
         return !isWaiting && CatchUpRules.isGapClosed(gap.sources(), new ReportEvidence(this, gap, region));
+    }
+
+    /** Returns whether ready replicas make a read for {@code gap}, so that no restarted disk has to be trusted. */
+    boolean hasReadyQuorum(Gap gap) {
+        return gap.sources().stream()
+                .anyMatch(groups -> QuorumPolicy.isRead(
+                        groups, member -> isCounted(gap, gap.region(), groups, member.getPosition(), false)));
     }
 
     /** Returns the floodfills with which another session may help to close {@code gap}. */

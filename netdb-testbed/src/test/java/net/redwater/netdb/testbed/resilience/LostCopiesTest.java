@@ -121,6 +121,27 @@ class LostCopiesTest {
         }
     }
 
+    @ParameterizedTest(name = "the holders return after {0} s")
+    @ValueSource(ints = {21, 29, 37})
+    void restoredNetworkGivesNoStaleAnswerFiveSecondsAfterTheLastHoldersReturn(int outageSeconds) {
+        List<SimulatedRouter> holders = replicas.subList(6, 8);
+        List<SimulatedRouter> restored =
+                floodfills.stream().filter(router -> !holders.contains(router)).toList();
+        List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
+        assertSaved(host, service, secondBody);
+        host.crash();
+        network.partitionRouters(holders);
+        restoreBackups(restored, backupIds);
+        network.advanceTime(outageSeconds * 1000L - 20_000);
+
+        network.removePartitions();
+        network.advanceTime(5000);
+
+        for (SimulatedRouter relay : network.getRouters().subList(FLOODFILL_COUNT, host.getIndex())) {
+            assertSecondVersionOrUnavailable(relay, "lookup after the return of the holders");
+        }
+    }
+
     @Test
     void replicasThatAllLostTheirDisksDenyNoRecord() {
         assertSaved(host, service, secondBody);
