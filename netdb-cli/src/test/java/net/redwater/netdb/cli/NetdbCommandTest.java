@@ -258,7 +258,8 @@ final class NetdbCommandTest {
                                 + "\"anonymity_leak\":0,\"exception\":0,\"late_replication\":0,\"failed_call\":0},"
                                 + "\"excused\":{\"failure_count\":"
                                 + result.at("/excused/failure_count").longValue()
-                                + ",\"overload_count\":0,\"wrong_answer_count\":0},\"failures\":[]}");
+                                + ",\"overload_count\":0,\"wrong_answer_count\":0,\"confirmed_count\":0,"
+                                + "\"not_found_count\":0,\"saved_count\":0,\"hostile_count\":0},\"failures\":[]}");
         runCommand("scenario", "explore", "--count", 0).assertBadInput("--count is 0");
     }
 

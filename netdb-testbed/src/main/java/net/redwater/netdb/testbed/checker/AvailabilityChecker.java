@@ -1,7 +1,11 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.plan.ServiceKeys;
@@ -16,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class AvailabilityChecker {
     /** A save needs its quorums in the tables of this long ago, and in those scheduled this far ahead (R8). */
     private static final long TABLE_HORIZON_MICROS = 75_000_000;
+
+    /** A host starts to renew a record a minute before its expiry, so its first call has ended this long before. */
+    private static final long RENEWAL_MARGIN_MICROS = 50_000_000;
+
+    /** For each service whose latest publishes have only overload as their excuse, when the first of them began. */
+    private final Map<KeyId, Long> firstRefusalMicrosByKey = new HashMap<>();
 
     private final GroundTruth truth;
     private final FindingWriter findings;
@@ -41,9 +51,23 @@ final class AvailabilityChecker {
         }
     }
 
-    /** Checks the publish of a service. */
+    /** Checks that {@code operation} ended within 10 s of its call, unless its own router was stopped or is impaired (R6). */
+    void checkDeadline(Operation operation) {
+        RouterTimeline router = truth.getRouter(operation.routerIndex());
+        if (operation.endMicros() - operation.startMicros() > Operation.DEADLINE_MICROS
+                && !router.isImpaired()
+                && !router.hasFault(fault -> fault.kind() == FaultInterval.Kind.PAUSED
+                        && fault.stopsProcess(
+                                operation.startMicros() - allowanceMicros, operation.endMicros() + allowanceMicros))) {
+            findings.addOperation(FindingKind.LATE_CALL, "no result within 10 s", operation, null);
+        }
+    }
+
+    /** The publishes of a router must arrive in the order in which they ended. */
     void checkPublish(Operation publish, OverloadModel overload) {
-        if (!publish.outcome().isFailure() || !truth.isConnected(publish) || isRetiredKeyRejection(publish)) {
+        long firstRefusalMicros =
+                Objects.requireNonNullElse(firstRefusalMicrosByKey.remove(publish.key()), publish.startMicros());
+        if (!publish.outcome().isFailure() || isRetiredKeyRejection(publish)) {
             return;
         }
         ClockBounds clocks = truth.getClockBounds();
@@ -51,13 +75,51 @@ final class AvailabilityChecker {
                 .getReplicaSets(
                         publish.getStartWallTimeMillis() - 2 * clocks.maxErrorMillis(),
                         clocks.getExpiryMillis(publish) + clocks.maxErrorMillis());
+        if (publish.outcome() == Outcome.REJECTED && !maySeniorsReject(publish, replicaSets)) {
+            findings.addOperation(FindingKind.WRONG_ANSWER, "false REJECTED", publish, null);
+        }
+        if (!truth.isConnected(publish)) {
+            return;
+        }
         boolean overloaded = overload.excusesPublish(publish, replicaSets);
-        boolean promised = !overloaded
-                && !truth.isFormerEpochEarlier(publish)
+        boolean possible = !truth.isFormerEpochEarlier(publish)
                 && isRouterOperational(publish)
                 && replicaSets.stream().allMatch(replicas -> canSave(replicas, publish));
-        findings.addOperation(
-                promised ? FindingKind.PUBLISH_AVAILABILITY : FindingKind.FAILED_PUBLISH, "no save", publish, null);
+        boolean isService = publish.key().kind() == KeyId.Kind.SERVICE;
+        if (possible && overloaded && isService) {
+            firstRefusalMicrosByKey.put(publish.key(), firstRefusalMicros);
+            if (hasLapsed(publish, firstRefusalMicros)) {
+                findings.addOperation(FindingKind.PUBLISH_AVAILABILITY, "lapse under overload", publish, null);
+                return;
+            }
+        }
+        boolean promised = possible && !overloaded;
+        if (promised || isService) {
+            findings.addOperation(
+                    promised ? FindingKind.PUBLISH_AVAILABILITY : FindingKind.FAILED_PUBLISH, "no save", publish, null);
+        }
+    }
+
+    /** Returns whether the service's record has expired by the end of {@code publish}, although its renewals began in time. */
+    private boolean hasLapsed(Operation publish, long firstRefusalMicros) {
+        Operation save = truth.getKeyHistory(publish.key()).findNewestServedVersion(publish.endMicros());
+        return save != null
+                && save.expiresAtMillis() <= publish.getEndWallTimeMillis()
+                && firstRefusalMicros + RENEWAL_MARGIN_MICROS <= save.expiresAtMillis() * 1000;
+    }
+
+    /** Returns whether a third of the seniors may give one reason against a valid record: they lie, or their time is not its publisher's. */
+    private boolean maySeniorsReject(Operation publish, List<ReplicaSet> replicaSets) {
+        long startMicros = publish.startMicros() - allowanceMicros;
+        long endMicros = publish.endMicros() + allowanceMicros;
+        return truth.sharesMajorityClockError(publish)
+                || replicaSets.stream()
+                        .anyMatch(replicas -> !replicas.seniors()
+                                .isBelowOneThird(
+                                        senior -> senior.isHostile(startMicros, endMicros)
+                                                || senior.hasWrongClock(startMicros, endMicros),
+                                        startMicros,
+                                        endMicros));
     }
 
     /** A key has to be rejected once a later delegation has published (R1). */

@@ -33,12 +33,18 @@ record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifet
      * tolerated error. A publisher's clock that is far behind understates the expiry, so the true time of {@code publish} counts too.
      */
     boolean isExpired(Operation lookup, @Nullable Operation publish) {
-        long lifetimeEndMillis = publish == null ? 0 : publish.startMicros() / 1000 + serviceLifetimeMillis;
-        long trueExpiryMillis = lifetimeEndMillis - lookup.expiresAtMillis() > maxErrorMillis
-                ? lifetimeEndMillis
-                : lookup.expiresAtMillis();
         return lookup.expiresAtMillis() < lookup.getEndWallTimeMillis()
-                || trueExpiryMillis < lookup.endMicros() / 1000 - maxErrorMillis;
+                || getTrueExpiryMillis(lookup.expiresAtMillis(), publish) < lookup.endMicros() / 1000 - maxErrorMillis;
+    }
+
+    /** Returns {@code expiresAtMillis}, or the end of a lifetime from {@code publish} if a wrong clock has understated it. */
+    long getTrueExpiryMillis(long expiresAtMillis, @Nullable Operation publish) {
+        long lifetimeEndMillis = publish == null ? 0 : publish.startMicros() / 1000 + serviceLifetimeMillis;
+        return lifetimeEndMillis - expiresAtMillis > maxErrorMillis ? lifetimeEndMillis : expiresAtMillis;
+    }
+
+    long getMaxSkewMillis() {
+        return maxErrorMillis - usualErrorMillis;
     }
 
     /** Returns whether the reader's clock has stepped, and the record of {@code save} has expired by that clock alone. */
@@ -53,7 +59,7 @@ record ClockBounds(long usualErrorMillis, long maxErrorMillis, long serviceLifet
         return getExpiryMillis(publish) <= publish.startMicros() / 1000 - maxErrorMillis;
     }
 
-    /** Returns the expiry of a service's publish, which the history has only if it was saved. */
+    /** Returns the expiry of the record of {@code publish}, or that of a service's record from its start if it signed none. */
     long getExpiryMillis(Operation publish) {
         return publish.expiresAtMillis() != 0
                 ? publish.expiresAtMillis()

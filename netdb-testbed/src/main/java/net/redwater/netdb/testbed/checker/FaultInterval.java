@@ -5,9 +5,15 @@ import java.util.function.Predicate;
 
 /**
  * A period in which a router is faulty. {@code untilMicros} is {@link #NEVER} if the fault is not undone. {@code clockStepMillis} is
- * the size of the clock step that causes it, the duration of a suspend, or 0.
+ * the size of the clock step that causes it, the duration of a suspend, or 0. {@code backupMicros} is the time of the state to which a
+ * rollback returns the disk, and otherwise 0.
  */
-record FaultInterval(Kind kind, long fromMicros, long untilMicros, String description, long clockStepMillis) {
+record FaultInterval(
+        Kind kind, long fromMicros, long untilMicros, String description, long clockStepMillis, long backupMicros) {
+    FaultInterval(Kind kind, long fromMicros, long untilMicros, String description, long clockStepMillis) {
+        this(kind, fromMicros, untilMicros, description, clockStepMillis, 0);
+    }
+
     FaultInterval(Kind kind, long fromMicros, long untilMicros, String description) {
         this(kind, fromMicros, untilMicros, description, 0);
     }

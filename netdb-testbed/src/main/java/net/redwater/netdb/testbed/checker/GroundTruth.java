@@ -67,12 +67,19 @@ final class GroundTruth {
         return estimator.findMajorityOutageTime(startMicros, endMicros) != FaultInterval.NEVER;
     }
 
-    /** Returns whether half of the floodfills or more have a wrong clock during {@code operation}, and its router has one too. */
+    /** Returns whether the router of {@code operation} has a wrong clock during it, and half of the floodfills have the same step. */
     boolean sharesMajorityClockError(Operation operation) {
-        long startMicros = operation.startMicros();
-        long endMicros = operation.endMicros();
-        return getRouter(operation.routerIndex()).hasWrongClock(startMicros, endMicros)
-                && hasMajorityClockError(startMicros, endMicros);
+        Predicate<FaultInterval> isWrongClock = fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
+                && fault.overlaps(operation.startMicros(), operation.endMicros());
+        return getRouter(operation.routerIndex()).hasFault(isWrongClock.and(step -> {
+            List<RouterTimeline> table = getListedFloodfills(operation.startMicros());
+            long sharingCount = table.stream()
+                    .filter(floodfill -> floodfill.hasFault(
+                            isWrongClock.and(other -> Math.abs(other.clockStepMillis() - step.clockStepMillis())
+                                    <= clockBounds.getMaxSkewMillis())))
+                    .count();
+            return 2 * sharingCount >= table.size();
+        }));
     }
 
     /** Returns whether the reader must refuse {@code lookup}, because it started on a time by which the key is in a later epoch. */
@@ -86,7 +93,7 @@ final class GroundTruth {
      */
     boolean isAbsenceUnprovenAfterSuspend(Operation lookup, KeyHistory key) {
         long wallMillis = lookup.getStartWallTimeMillis();
-        long maxSkewMillis = clockBounds.maxErrorMillis() - clockBounds.usualErrorMillis();
+        long maxSkewMillis = clockBounds.getMaxSkewMillis();
         return lookup.outcome().getStatus() == OperationResult.Status.UNAVAILABLE
                 && getRouter(lookup.routerIndex()).hasFault(suspend -> {
                     long formerMillis = wallMillis - suspend.clockStepMillis();
@@ -116,11 +123,14 @@ final class GroundTruth {
         return key.streamPublishes()
                 .filter(publish -> publish.startMicros() <= lookup.endMicros()
                         && (save == null || publish.version() >= save.version()))
-                .anyMatch(publish -> hasMajorityRewind(publish, lookup.startMicros()));
+                .anyMatch(publish -> hasMajorityRewind(publish, lookup));
     }
 
-    private boolean hasMajorityRewind(Operation publish, long timeMicros) {
-        long minStepMillis = (timeMicros - publish.endMicros()) / 1000 - clockBounds.maxRetentionMillis();
+    private boolean hasMajorityRewind(Operation publish, Operation lookup) {
+        // Replicas must still hold the record, and it must be live if its expiry is later by the stated step.
+        long minStepMillis = Math.max(
+                (lookup.startMicros() - publish.endMicros()) / 1000 - clockBounds.maxRetentionMillis(),
+                (lookup.startMicros() / 1000 - clockBounds.usualErrorMillis() - publish.expiresAtMillis()) / 2);
         List<RouterTimeline> table = getListedFloodfills(publish.startMicros());
         long rewoundCount = table.stream()
                 .filter(floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
@@ -288,7 +298,7 @@ final class GroundTruth {
                 && mayBeDatedAfter(save, lookup.getStartWallTimeMillis() + clockBounds.maxErrorMillis());
     }
 
-    /** The history has a record's expiry, and so its date, only if {@code publish} was saved. */
+    /** The history has no expiry, and so no date, if {@code publish} signed nothing. */
     private boolean mayBeDatedAfter(Operation publish, long wallMillis) {
         return publish.expiresAtMillis() == 0
                 || publish.expiresAtMillis() - clockBounds.serviceLifetimeMillis() > wallMillis;
@@ -338,17 +348,6 @@ final class GroundTruth {
         return forwardMillis == 0
                 ? publish.getEndWallTimeMillis()
                 : publish.endMicros() / 1000 + clockBounds.usualErrorMillis() + forwardMillis;
-    }
-
-    /** Returns whether its router's wrong clock is corrected during {@code publish}. The history then lacks the time by which it signed. */
-    boolean spansClockCorrection(Operation publish) {
-        return getRouter(publish.routerIndex()).hasFault(fault -> isClockCorrectedDuring(fault, publish));
-    }
-
-    private static boolean isClockCorrectedDuring(FaultInterval fault, Operation publish) {
-        return fault.kind() == FaultInterval.Kind.WRONG_CLOCK
-                && publish.startMicros() <= fault.untilMicros()
-                && fault.untilMicros() <= publish.endMicros();
     }
 
     /** Returns whether over two thirds of the floodfills match {@code filter}, and restarted within {@code windowMicros} of {@code restartMicros}. */

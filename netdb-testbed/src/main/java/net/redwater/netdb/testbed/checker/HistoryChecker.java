@@ -64,13 +64,17 @@ public final class HistoryChecker {
         history.finishRecording();
         SnapshotIndex snapshots = new SnapshotIndex(history);
         OverloadModel overload = new OverloadModel(truth, offeredLoad, history, report);
-        AnswerChecker answers = new AnswerChecker(truth, snapshots, report);
+        DataLossModel dataLoss =
+                new DataLossModel(truth, snapshots, report.measurement().clockAllowanceMicros());
+        AnswerChecker answers = new AnswerChecker(truth, dataLoss, report);
+        SaveChecker saves = new SaveChecker(truth, snapshots, report, history.isImported());
         for (RouterRecorder recorder : history.getRecorders()) {
             report.incrementCount(CheckCount.ROUTERS);
             int routerIndex = recorder.getRouterIndex();
             IntegrityChecker integrity = new IntegrityChecker(truth, report, routerIndex, history.isImported());
-            recorder.forEachLookup(lookup -> runCheck(lookup, () -> checkLookup(lookup, integrity, answers, overload)));
-            recorder.forEachPublish(publish -> checkPublish(publish, answers, overload));
+            recorder.forEachLookup(
+                    lookup -> runCheck(lookup, () -> checkLookup(lookup, integrity, answers, dataLoss, overload)));
+            recorder.forEachPublish(publish -> checkPublish(publish, answers, saves, overload));
             recorder.getReplicaLog().replay(new ReplicaChecker(truth, placements, snapshots, report, routerIndex));
             recorder.getLeaks().forEach(leak -> findings.addLeak(routerIndex, leak));
         }
@@ -93,7 +97,12 @@ public final class HistoryChecker {
     }
 
     private void checkLookup(
-            Operation lookup, IntegrityChecker integrity, AnswerChecker answers, OverloadModel overload) {
+            Operation lookup,
+            IntegrityChecker integrity,
+            AnswerChecker answers,
+            DataLossModel dataLoss,
+            OverloadModel overload) {
+        availability.checkDeadline(lookup);
         if (lookup.outcome() == Outcome.ABANDONED) {
             report.incrementCount(CheckCount.ABANDONED_LOOKUPS);
             return;
@@ -103,7 +112,7 @@ public final class HistoryChecker {
         answers.checkLookup(lookup, key);
         boolean overloaded = overload.excusesLookup(lookup, () -> key.getReplicaSets(lookup));
         boolean requiredVersionLost =
-                lookup.outcome() == Outcome.UNAVAILABLE && isRequiredVersionLost(lookup, key, integrity, answers);
+                lookup.outcome() == Outcome.UNAVAILABLE && isRequiredVersionLost(lookup, key, integrity, dataLoss);
         statistics.addLookup(lookup, freshness.checkLookup(lookup, key, overloaded, requiredVersionLost));
     }
 
@@ -112,8 +121,8 @@ public final class HistoryChecker {
      * seen, and the newest surviving save may have expired by the reader's clock alone.
      */
     private boolean isRequiredVersionLost(
-            Operation lookup, KeyHistory key, IntegrityChecker integrity, AnswerChecker answers) {
-        Predicate<Operation> isLost = publish -> answers.isSaveLost(lookup, publish, key);
+            Operation lookup, KeyHistory key, IntegrityChecker integrity, DataLossModel dataLoss) {
+        Predicate<Operation> isLost = publish -> dataLoss.isSaveLost(lookup, publish, key);
         Predicate<Operation> isAmbiguous = save -> truth.getClockBounds().isExpiryAmbiguous(lookup, save);
         if (integrity.streamAcceptedPublishes(lookup, key).anyMatch(isLost)) {
             return true;
@@ -126,14 +135,20 @@ public final class HistoryChecker {
                 && !survivingSave.equals(key.findNewestSave(lookup.startMicros()));
     }
 
-    private void checkPublish(Operation publish, AnswerChecker answers, OverloadModel overload) {
-        if (publish.outcome() == Outcome.ABANDONED) {
+    private void checkPublish(Operation publish, AnswerChecker answers, SaveChecker saves, OverloadModel overload) {
+        // A router publishes its own record at any time, also just before the run ends.
+        if (publish.outcome() == Outcome.ABANDONED
+                || (publish.outcome() == Outcome.UNFINISHED && publish.key().kind() == KeyId.Kind.ROUTER)) {
+            availability.checkDeadline(publish);
             return;
         }
         statistics.addPublish(publish);
-        answers.checkPublish(publish, truth.getKeyHistory(publish.key()));
-        if (publish.key().kind() == KeyId.Kind.SERVICE) {
-            runCheck(publish, () -> availability.checkPublish(publish, overload));
-        }
+        KeyHistory key = truth.getKeyHistory(publish.key());
+        answers.checkPublish(publish, key);
+        saves.checkPublish(publish, key);
+        runCheck(publish, () -> {
+            availability.checkDeadline(publish);
+            availability.checkPublish(publish, overload);
+        });
     }
 }

@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 /** Checks promise 2 for the one client identity of a router. Lookups must arrive in the order in which they ended. */
 final class IntegrityChecker {
     /** How much of its history a killed process can lose. */
-    private static final long MAX_UNRECORDED_MICROS = 3_000_000;
+    static final long MAX_UNRECORDED_MICROS = 3_000_000;
 
     private final GroundTruth truth;
     private final boolean publishesMayBeLost;
     private final RouterTimeline reader;
     private final PartialReport report;
     private final FindingWriter findings;
-    private final Map<KeyId, Operation> newestAnswers = new HashMap<>();
+
+    /** For each key, the first lookup that accepted each version, newest last. A backup of the reader's disk keeps the earlier ones. */
+    private final Map<KeyId, Deque<Operation>> acceptedAnswers = new HashMap<>();
 
     /** The latest lookups that a wrong system clock may have failed after the reader had accepted their record. */
     private final Map<KeyId, Operation> withheldLookups = new HashMap<>();
@@ -51,19 +55,37 @@ final class IntegrityChecker {
                 .findFirst()
                 .orElseGet(() -> key.findPublish(lookup.version()));
         String problem = findProblem(lookup, key, publish);
-        if (problem == null) {
-            newestAnswers.put(lookup.key(), lookup);
-        } else {
+        Operation previous = findNewestAnswer(lookup);
+        if (problem != null) {
             findings.addOperation(FindingKind.PROMISE_2, problem, lookup, publish);
+        } else if (previous == null || previous.version() != lookup.version()) {
+            acceptedAnswers
+                    .computeIfAbsent(lookup.key(), unused -> new ArrayDeque<>(1))
+                    .addLast(lookup);
         }
+    }
+
+    /** Returns the newest answer for the key of {@code lookup} that the reader's disk still has, and forgets the later ones. */
+    private @Nullable Operation findNewestAnswer(Operation lookup) {
+        Deque<Operation> answers = acceptedAnswers.get(lookup.key());
+        if (answers == null) {
+            return null;
+        }
+        while (!answers.isEmpty() && isForgotten(answers.getLast(), lookup)) {
+            answers.removeLast();
+        }
+        return answers.peekLast();
+    }
+
+    private boolean isForgotten(Operation answer, Operation lookup) {
+        return reader.hasFault(fault ->
+                fault.losesDisk(answer.endMicros(), lookup.endMicros()) && fault.backupMicros() <= answer.endMicros());
     }
 
     /** Returns the publishes that may be the newest that the reader has accepted for the key of {@code lookup}. */
     Stream<Operation> streamAcceptedPublishes(Operation lookup, KeyHistory key) {
-        return Stream.of(newestAnswers.get(lookup.key()), withheldLookups.get(lookup.key()))
-                .filter(previous -> previous != null
-                        && !previous.equals(lookup)
-                        && !reader.losesDisk(previous.endMicros(), lookup.endMicros()))
+        return Stream.of(findNewestAnswer(lookup), withheldLookups.get(lookup.key()))
+                .filter(previous -> previous != null && !previous.equals(lookup) && !isForgotten(previous, lookup))
                 .map(previous -> previous.outcome() == Outcome.UNAVAILABLE
                         ? key.findNewestSave(previous.endMicros())
                         : key.findPublish(previous.version()))
@@ -83,20 +105,16 @@ final class IntegrityChecker {
         if (truth.getClockBounds().isExpired(lookup, publish)) {
             return "expired record";
         }
-        Operation previous = newestAnswers.get(lookup.key());
-        if (previous != null
-                && key.isOlder(lookup.version(), previous.version())
-                && !reader.losesDisk(previous.endMicros(), lookup.endMicros())) {
+        Operation previous = findNewestAnswer(lookup);
+        if (previous != null && key.isOlder(lookup.version(), previous.version())) {
             return "rollback from version " + previous.version() + ", accepted at "
                     + findings.formatTime(previous.endMicros()) + ",";
         }
         return null;
     }
 
-    /** The expiry of a service's publish is known only if it was saved. */
     private static boolean hasSameContent(Operation lookup, Operation publish) {
-        return publish.bodyChecksum() == lookup.bodyChecksum()
-                && (publish.expiresAtMillis() == 0 || publish.expiresAtMillis() == lookup.expiresAtMillis());
+        return publish.bodyChecksum() == lookup.bodyChecksum() && publish.expiresAtMillis() == lookup.expiresAtMillis();
     }
 
     /** Returns whether the owner may have signed the version of {@code lookup}, although it is in no history. */

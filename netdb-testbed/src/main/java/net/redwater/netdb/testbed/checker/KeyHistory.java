@@ -9,12 +9,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import net.redwater.netdb.core.record.Delegation;
-import net.redwater.netdb.core.record.RecordHeader;
-import net.redwater.netdb.core.record.VersionTerms;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.plan.ServiceKeys;
 import org.jspecify.annotations.Nullable;
 
 /** The publishes of one key, and the floodfills around it in each epoch. */
@@ -69,22 +67,18 @@ final class KeyHistory {
         return getPublishes(version).stream().anyMatch(later -> isResumedAfter(later, earlier));
     }
 
-    /** Applies the routers' rule in true time, so that no wrong clock excuses a lower version. No master key signs in a range here. */
+    /**
+     * Returns whether the record of {@code later} supersedes that of {@code earlier} even with a lower version (R2). It must be dated a skew
+     * after that one's expiry, also in true time, so that no wrong clock excuses a lower version. No master key signs in a range here.
+     */
     private boolean isResumedAfter(Operation later, Operation earlier) {
-        return toTerms(later)
-                .isResumedAfter(
-                        toTerms(earlier),
-                        later.endMicros() / 1000,
-                        clocks.maxErrorMillis() - clocks.usualErrorMillis());
-    }
-
-    private VersionTerms toTerms(Operation publish) {
-        long version = publish.version();
-        return new VersionTerms(
-                version,
-                publish.endMicros() / 1000,
-                Math.max(publish.expiresAtMillis(), publish.startMicros() / 1000 + clocks.serviceLifetimeMillis()),
-                Delegation.isDelegatedVersion(version) ? Delegation.getRangeEnd(version) : RecordHeader.MAX_INTEGER);
+        long lifetimeMillis = clocks.serviceLifetimeMillis();
+        long dateMillis = Math.min(
+                clocks.getExpiryMillis(later) - lifetimeMillis, later.endMicros() / 1000 + clocks.maxErrorMillis());
+        return ServiceKeys.isDelegatedVersion(earlier.version())
+                && !ServiceKeys.isLaterDelegation(earlier.version(), later.version())
+                && dateMillis
+                        >= clocks.getTrueExpiryMillis(earlier.expiresAtMillis(), earlier) + clocks.getMaxSkewMillis();
     }
 
     /** Returns the publish of the highest version below {@code version}. */
@@ -128,9 +122,8 @@ final class KeyHistory {
     }
 
     /**
-     * Returns {@code save} if it is unexpired when {@code lookup} ends, or else null. A publisher whose clock stepped back
-     * can replace it with a version that expires earlier; the key then has no live record either. A clock error beyond the
-     * tolerated one counts only for a reader or a publisher that shares it with half of the floodfills.
+     * Returns {@code save} if it is unexpired when {@code lookup} ends, or else null. A clock error beyond the tolerated one counts only if
+     * half of the floodfills share it: the reader's for any result but REJECTED, and that of a later publish for a failure.
      */
     @Nullable
     Operation retainIfLive(@Nullable Operation save, Operation lookup, GroundTruth truth) {
@@ -141,17 +134,13 @@ final class KeyHistory {
         if (save == null || save.expiresAtMillis() <= cutoffMillis) {
             return null;
         }
-        boolean replacedByExpired = !lookup.isFound()
+        boolean replacedByExpired = !lookup.isAnswer()
                 && publishesByVersion.headMap(save.version()).values().stream()
                         .flatMap(List::stream)
                         .anyMatch(newer -> newer.startMicros() <= lookup.endMicros()
                                 && !isResumedAfter(save, newer)
-                                && (clocks.getExpiryMillis(newer) <= cutoffMillis
-                                        || (newer.outcome().isFailure()
-                                                && truth.spansClockCorrection(newer)
-                                                && truth.sharesMajorityClockError(newer)))
-                                && (!clocks.isExpiredAtStart(newer)
-                                        || (!lookup.isAnswer() && truth.sharesMajorityClockError(newer))));
+                                && clocks.getExpiryMillis(newer) <= cutoffMillis
+                                && truth.sharesMajorityClockError(newer));
         return replacedByExpired ? null : save;
     }
 
@@ -178,12 +167,14 @@ final class KeyHistory {
 
     /** Returns the neighborhoods of all epochs between the start of {@code save} and its record's expiry. */
     List<Neighborhood> getNeighborhoods(Operation save) {
-        return LongStream.rangeClosed(
-                        // A publisher whose system clock is behind signs by the floodfills' time.
-                        keySpace.getEpoch(key, Math.max(save.getStartWallTimeMillis(), save.startMicros() / 1000)),
-                        keySpace.getEpoch(key, save.expiresAtMillis()))
-                .mapToObj(this::getNeighborhood)
-                .toList();
+        return getReplicaSetsOfLifetime(save).stream().map(ReplicaSet::closest).toList();
+    }
+
+    /** Returns the replicas of all epochs between the start of {@code publish} and its record's expiry. */
+    List<ReplicaSet> getReplicaSetsOfLifetime(Operation publish) {
+        // A publisher whose system clock is behind signs by the floodfills' time.
+        return getReplicaSets(
+                Math.max(publish.getStartWallTimeMillis(), publish.startMicros() / 1000), publish.expiresAtMillis());
     }
 
     Stream<Operation> streamPublishes() {
@@ -217,8 +208,24 @@ final class KeyHistory {
                     ? clocks.maxRetentionMillis()
                     : clocks.serviceLifetimeMillis() + 2 * clocks.maxErrorMillis();
             return new ReplicaSet(
-                    floodfills.findNeighborhood(position), seniors.findNeighborhood(position), retentionMillis * 1000);
+                    floodfills.findNeighborhood(position),
+                    seniors.findNeighborhood(position),
+                    retentionMillis * 1000,
+                    lossMicros -> findGapClosingSaveMicros(epoch, lossMicros));
         });
+    }
+
+    /** Replicas acknowledge a service's version only after their catch-up. A router's ends it if it is dated a skew later (R7). */
+    private long findGapClosingSaveMicros(long epoch, long lossMicros) {
+        long marginMicros = key.kind() == KeyId.Kind.ROUTER
+                ? (clocks.maxErrorMillis() + clocks.usualErrorMillis()) * 1000 + FaultInterval.RECOVERY_MICROS
+                : 0;
+        return streamSaves()
+                .filter(save -> save.startMicros() > lossMicros + marginMicros
+                        && getNeighborhoods(save).contains(getNeighborhood(epoch)))
+                .mapToLong(Operation::endMicros)
+                .min()
+                .orElse(FaultInterval.NEVER);
     }
 
     private @Nullable Operation findNewest(Predicate<Operation> predicate) {
@@ -227,7 +234,7 @@ final class KeyHistory {
             for (Operation publish : publishes) {
                 if ((newest == null || isResumedAfter(publish, newest)) && predicate.test(publish)) {
                     newest = publish;
-                    if (!Delegation.isDelegatedVersion(newest.version())) {
+                    if (!ServiceKeys.isDelegatedVersion(newest.version())) {
                         return newest;
                     }
                 }

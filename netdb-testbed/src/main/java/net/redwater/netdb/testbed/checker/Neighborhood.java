@@ -98,10 +98,15 @@ record Neighborhood(long position, List<RouterTimeline> candidates) {
         return true;
     }
 
-    /** Returns the fraction of the closest at {@code timeMicros} that match, or 1 if no floodfill is left. While tables may differ, it takes the table with the most matches. */
-    private double getShare(long timeMicros, Predicate<RouterTimeline> predicate) {
-        List<RouterTimeline> closest = selectClosest(candidate ->
+    /** Returns the closest at {@code timeMicros}. While tables may differ, it takes the table in which most of them match. */
+    List<RouterTimeline> selectMostMatching(long timeMicros, Predicate<RouterTimeline> predicate) {
+        return selectClosest(candidate ->
                 candidate.isListedAt(timeMicros) || (candidate.mayBeListedAt(timeMicros) && predicate.test(candidate)));
+    }
+
+    /** Returns the fraction of {@link #selectMostMatching} that match, or 1 if no floodfill is left. */
+    private double getShare(long timeMicros, Predicate<RouterTimeline> predicate) {
+        List<RouterTimeline> closest = selectMostMatching(timeMicros, predicate);
         int matchCount = 0;
         for (RouterTimeline replica : closest) {
             matchCount += predicate.test(replica) ? 1 : 0;

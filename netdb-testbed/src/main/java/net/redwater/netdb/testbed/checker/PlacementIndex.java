@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The routing keys of all saved records, by position and by the floodfills that may have to hold them. */
+/** The routing keys of all signed records, by position and by the floodfills that may have to hold them. */
 final class PlacementIndex {
     /** One key in one epoch. */
     record Entry(KeyHistory key, Neighborhood neighborhood) {}
@@ -21,8 +21,8 @@ final class PlacementIndex {
 
     PlacementIndex(GroundTruth truth) {
         for (KeyHistory key : truth.getPublishedKeys()) {
-            key.streamSaves()
-                    .flatMap(save -> key.getNeighborhoods(save).stream())
+            key.streamPublishes()
+                    .flatMap(publish -> key.getNeighborhoods(publish).stream())
                     .forEach(neighborhood -> addEntry(new Entry(key, neighborhood)));
         }
     }

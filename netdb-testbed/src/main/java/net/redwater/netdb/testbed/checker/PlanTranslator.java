@@ -149,15 +149,7 @@ final class PlanTranslator {
         }
         for (Fault fault : plan.getFaults(routerIndex)) {
             switch (fault.kind()) {
-                case CRASH ->
-                    faults.add(createFault(
-                            switch (fault.disk()) {
-                                case KEPT -> FaultInterval.Kind.CRASHED;
-                                case OLD -> FaultInterval.Kind.ROLLBACK;
-                                case EMPTY -> FaultInterval.Kind.DISK_LOSS;
-                            },
-                            fault.interval(),
-                            "crashed with disk " + fault.disk()));
+                case CRASH -> faults.add(translateCrash(fault));
                 case PAUSE -> faults.add(createFault(FaultInterval.Kind.PAUSED, fault.interval(), "paused"));
                 case OPT_OUT -> faults.addAll(translateOptOut(fault.interval()));
                 case SUSPEND -> faults.add(clockFaults.translateSuspend(fault));
@@ -180,6 +172,20 @@ final class PlanTranslator {
         }
         faults.sort(Comparator.comparingLong(FaultInterval::fromMicros));
         return List.copyOf(faults);
+    }
+
+    private FaultInterval translateCrash(Fault crash) {
+        FaultInterval.Kind kind = switch (crash.disk()) {
+            case KEPT -> FaultInterval.Kind.CRASHED;
+            case OLD -> FaultInterval.Kind.ROLLBACK;
+            case EMPTY -> FaultInterval.Kind.DISK_LOSS;
+        };
+        Period period = toPeriod(crash.interval());
+        long backupMicros = kind == FaultInterval.Kind.ROLLBACK
+                ? toMicros(Math.max(crash.backupMillis(), -plan.getScenario().warmupMillis()))
+                : 0;
+        return new FaultInterval(
+                kind, period.fromMicros(), period.untilMicros(), "crashed with disk " + crash.disk(), 0, backupMicros);
     }
 
     private List<FaultInterval> translateOptOut(Interval interval) {

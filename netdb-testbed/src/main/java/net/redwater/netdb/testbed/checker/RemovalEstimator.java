@@ -68,7 +68,10 @@ final class RemovalEstimator {
                 Period readmission = readmissionDelay.boundAdmission(
                         outage.untilMicros() - FaultInterval.RECOVERY_MICROS, interruptions);
                 possible.add(new Period(earliestMicros, readmission.untilMicros()));
-                long latestMicros = findLatestRemovalTime(outage);
+                // A volunteer that falls silent before its admission may be listed first.
+                long listedMicros =
+                        Math.max(outage.fromMicros(), router.admission().untilMicros());
+                long latestMicros = findLatestRemovalTime(new Period(listedMicros, outage.untilMicros()));
                 if (latestMicros < outage.untilMicros() && !mayBeRetained(router, outage)) {
                     certain.add(new Period(latestMicros, readmission.fromMicros()));
                 }

@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -8,8 +9,10 @@ import java.util.stream.Stream;
  * The two groups that hold one routing key.
  *
  * @param retentionMicros how long replicas keep a record of the key's type
+ * @param gapClosingSaveFinder maps the time of a disk loss to the end of the first save that shows the replicas to be ready again, or to {@link FaultInterval#NEVER}
  */
-record ReplicaSet(Neighborhood closest, Neighborhood seniors, long retentionMicros) {
+record ReplicaSet(
+        Neighborhood closest, Neighborhood seniors, long retentionMicros, LongUnaryOperator gapClosingSaveFinder) {
     /** Replicas that can all reach each other have this long to catch up, after the 5 s that follow a fault. */
     private static final long CATCH_UP_MICROS = 5_000_000;
 
@@ -117,20 +120,36 @@ record ReplicaSet(Neighborhood closest, Neighborhood seniors, long retentionMicr
                         fault.fromMicros(), fault.untilMicros() + FaultInterval.RECOVERY_MICROS + CATCH_UP_MICROS))
                 .toList());
         return faultyPeriods.stream()
-                // No copy can end the catch-up then (R7).
-                .map(period -> isEveryDiskLost(period, timeMicros)
-                        ? new Period(period.fromMicros(), Math.min(period.untilMicros(), timeMicros) + retentionMicros)
-                        : period)
+                .map(period -> extendAfterTotalLoss(period, timeMicros))
                 .filter(period -> period.contains(timeMicros))
                 .mapToLong(period -> period.fromMicros() - 1)
                 .findFirst()
                 .orElse(timeMicros);
     }
 
-    /** Returns whether all replicas of the start of {@code period} lose their disks in it, up to {@code timeMicros}. */
-    private boolean isEveryDiskLost(Period period, long timeMicros) {
-        return holdsInBothGroups(group -> group.getClosest(period.fromMicros()).stream()
-                .allMatch(
-                        replica -> replica.losesDisk(period.fromMicros(), Math.min(period.untilMicros(), timeMicros))));
+    /** If all replicas lose their disks in {@code period}, no copy can end their catch-up, but only the retention or a save (R7). */
+    private Period extendAfterTotalLoss(Period period, long timeMicros) {
+        long endMicros = Math.min(period.untilMicros(), timeMicros);
+        List<FaultInterval> losses = streamMembers(timeMicros)
+                .flatMap(replica -> replica.faults().stream())
+                .filter(fault -> fault.losesDisk(period.fromMicros(), endMicros))
+                .toList();
+        if (losses.stream().noneMatch(loss -> beginsTotalLoss(loss, endMicros))) {
+            return period;
+        }
+        long lastLossMicros =
+                losses.stream().mapToLong(FaultInterval::untilMicros).max().orElseThrow();
+        long readyMicros = Math.min(
+                endMicros + retentionMicros,
+                gapClosingSaveFinder.applyAsLong(lastLossMicros) + FaultInterval.RECOVERY_MICROS + CATCH_UP_MICROS);
+        return new Period(period.fromMicros(), Math.max(period.untilMicros(), readyMicros));
+    }
+
+    /** Returns whether the replica of {@code loss} had no source, and every replica loses its disk from then until {@code endMicros}. */
+    private boolean beginsTotalLoss(FaultInterval loss, long endMicros) {
+        return holdsInBothGroups(group -> group.getClosest(loss.fromMicros()).stream()
+                        .allMatch(replica -> replica.losesDisk(loss.fromMicros(), endMicros)))
+                && !holdsInBothGroups(group -> group.hasTolerableFaults(
+                        loss.untilMicros(), loss.untilMicros() + FaultInterval.RECOVERY_MICROS));
     }
 }

@@ -1,20 +1,44 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.ReplicaLog;
 
-/** What the floodfills of one host held over time. A log is indexed on first use, since few runs need any. */
+/** What the floodfills of one host held over time.  A log is indexed on first use. */
 final class SnapshotIndex {
+    private record Acknowledgment(long version, long timeMicros) {}
+
     private final Map<Integer, ReplicaLog> logsByRouterIndex = new HashMap<>();
     private final Map<ReplicaLog, VersionChanges> changesByLog = new HashMap<>();
 
     SnapshotIndex(HostHistory history) {
         history.getRecorders()
                 .forEach(recorder -> logsByRouterIndex.put(recorder.getRouterIndex(), recorder.getReplicaLog()));
+    }
+
+    boolean hasLog(int routerIndex) {
+        return logsByRouterIndex.containsKey(routerIndex);
+    }
+
+    /** Returns the versions that the router has acknowledged under the routing key at {@code position} during {@code period}. */
+    LongStream streamAcknowledgedVersions(int routerIndex, long position, Period period) {
+        ReplicaLog log = logsByRouterIndex.get(routerIndex);
+        if (log == null) {
+            return LongStream.empty();
+        }
+        return changesByLog
+                .computeIfAbsent(log, SnapshotIndex::readChanges)
+                .acknowledgmentsByPosition
+                .getOrDefault(position, List.of())
+                .stream()
+                .filter(acknowledgment -> period.contains(acknowledgment.timeMicros()))
+                .mapToLong(Acknowledgment::version);
     }
 
     /** Returns whether the router has a snapshot from {@code timeMicros} or later on this host. */
@@ -40,6 +64,7 @@ final class SnapshotIndex {
 
     private static final class VersionChanges implements ReplicaLog.Visitor {
         private final Map<Long, NavigableMap<Long, Long>> changesByPosition = new HashMap<>();
+        private final Map<Long, List<Acknowledgment>> acknowledgmentsByPosition = new HashMap<>();
         private long lastSnapshotMicros = Long.MIN_VALUE;
 
         long getVersion(long position, long timeMicros) {
@@ -50,6 +75,9 @@ final class SnapshotIndex {
 
         @Override
         public void handleAcknowledgment(long position, long version, long timeMicros) {
+            acknowledgmentsByPosition
+                    .computeIfAbsent(position, unused -> new ArrayList<>(1))
+                    .add(new Acknowledgment(version, timeMicros));
             if (version > getVersion(position, timeMicros)) {
                 changesByPosition
                         .computeIfAbsent(position, unused -> new TreeMap<>())

@@ -68,7 +68,7 @@ final class RetiredKeyAgent {
                             AtomicBoolean signed = new AtomicBoolean();
                             Consumer<SignedRecord> signatureListener = record -> {
                                 signed.set(true);
-                                versionListener.accept(record.getHeader().version());
+                                versionListener.handleSignature(record);
                             };
                             publisher.publish(
                                     body,
@@ -76,8 +76,10 @@ final class RetiredKeyAgent {
                                             signatureListener, result -> {
                                                 if (!signed.get()) {
                                                     // Identifies the delegation in the history.
-                                                    versionListener.accept(Objects.requireNonNull(key.delegation())
-                                                            .getMinVersion());
+                                                    versionListener.handleVersion(
+                                                            Objects.requireNonNull(key.delegation())
+                                                                    .getMinVersion(),
+                                                            0);
                                                 }
                                                 callback.accept(result);
                                                 context.publishCounts.countResult(result);

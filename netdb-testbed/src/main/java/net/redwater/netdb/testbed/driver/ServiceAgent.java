@@ -154,8 +154,7 @@ final class ServiceAgent {
                         (versionListener, callback) -> currentPublisher.publish(
                                 body,
                                 RouterRecorder.attributeSaveToOwnRecord(new PublishObserver(
-                                        record -> versionListener.accept(
-                                                record.getHeader().version()),
+                                        versionListener::handleSignature,
                                         callback.andThen(result -> handleResult(attemptNumber, result))))));
     }
 

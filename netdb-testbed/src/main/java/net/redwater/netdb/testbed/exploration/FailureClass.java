@@ -21,13 +21,17 @@ public enum FailureClass {
     /** Returns the class of the violations of {@code kind} in {@code report}. */
     static FailureClass classifyViolation(FindingKind kind, PartialReport report) {
         return switch (kind) {
-            case WRONG_ANSWER, CONFIRMED_READ, PROMISE_2, STALE_LOOKUP -> WRONG_ANSWER;
+            case WRONG_ANSWER, SAVE_QUORUM, CONFIRMED_READ, PROMISE_2, STALE_LOOKUP -> WRONG_ANSWER;
             case PROMISE_1 -> report.getCount(CheckCount.PROMISE_1_WRONG_ANSWERS) > 0 ? WRONG_ANSWER : FAILED_CALL;
             case PROMISE_3 -> LATE_REPLICATION;
             case PROMISE_4 -> LOST_RECORD;
             case ANONYMITY -> ANONYMITY_LEAK;
-            case LOOKUP_AVAILABILITY, PUBLISH_AVAILABILITY, FAILED_LOOKUP, FAILED_MISSING_KEY_LOOKUP, FAILED_PUBLISH ->
-                FAILED_CALL;
+            case LATE_CALL,
+                    LOOKUP_AVAILABILITY,
+                    PUBLISH_AVAILABILITY,
+                    FAILED_LOOKUP,
+                    FAILED_MISSING_KEY_LOOKUP,
+                    FAILED_PUBLISH -> FAILED_CALL;
         };
     }
 }

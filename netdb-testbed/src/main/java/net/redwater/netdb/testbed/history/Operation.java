@@ -7,7 +7,7 @@ import net.redwater.netdb.core.client.OperationResult;
  *
  * @param scheduledMicros when the open-loop load was due to start it; latency counts from here
  * @param version the version that was published or found, or 0
- * @param expiresAtMillis the expiry of the record that was saved or found, or 0
+ * @param expiresAtMillis the expiry of the record that was signed or found, or 0
  * @param bodyChecksum the CRC-32C of the body that was published or found, or 0
  * @param clockOffsetMillis the router's clock minus the host's at {@code endMicros}
  * @param message the reason of a failure, or empty

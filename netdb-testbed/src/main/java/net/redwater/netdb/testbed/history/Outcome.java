@@ -66,6 +66,10 @@ public enum Outcome {
         return status;
     }
 
+    public boolean isSave() {
+        return status == Status.SAVED;
+    }
+
     public boolean isConfirmed() {
         return this == SAVED || this == FOUND || this == NOT_FOUND;
     }

@@ -25,9 +25,9 @@ final class PendingOperation {
         this.message = message;
     }
 
-    void setVersion(long version) {
+    void setVersion(long version, long expiresAtMillis) {
         this.version = version;
-        expiresAtMillis = 0;
+        this.expiresAtMillis = expiresAtMillis;
     }
 
     boolean hasVersion() {

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublishObserver;
@@ -121,11 +120,11 @@ public final class RouterRecorder implements NodeObserver {
             KeyId key,
             long scheduledMicros,
             RecordBody body,
-            BiConsumer<LongConsumer, Consumer<OperationResult>> publish) {
+            BiConsumer<VersionListener, Consumer<OperationResult>> publish) {
         PendingOperation operation = beginOperation(publishes, key, scheduledMicros);
         operation.setBody(body.encode());
         publish.accept(
-                version -> recordVersion(operation, version),
+                (version, expiresAtMillis) -> recordVersion(operation, version, expiresAtMillis),
                 anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result)));
     }
 
@@ -246,7 +245,10 @@ public final class RouterRecorder implements NodeObserver {
                 operation.setRecord(record);
                 operation.setBody(record.getBody());
             } else {
-                recordVersion(operation, record.getHeader().version());
+                recordVersion(
+                        operation,
+                        record.getHeader().version(),
+                        record.getHeader().expiresAtMillis());
             }
         }
 
@@ -258,11 +260,11 @@ public final class RouterRecorder implements NodeObserver {
     }
 
     /** Replicas may hold every version that a publish has signed (R1), so each but the last is recorded as abandoned. */
-    private void recordVersion(PendingOperation publish, long version) {
+    private void recordVersion(PendingOperation publish, long version, long expiresAtMillis) {
         if (publish.hasVersion()) {
             publishes.append(completeOperation(publish, Outcome.ABANDONED));
         }
-        publish.setVersion(version);
+        publish.setVersion(version, expiresAtMillis);
     }
 
     private PendingOperation beginOperation(OperationLog log, KeyId key, long scheduledMicros) {

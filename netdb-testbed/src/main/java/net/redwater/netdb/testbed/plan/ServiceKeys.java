@@ -58,9 +58,13 @@ public final class ServiceKeys {
         return version < MIN_DELEGATED_VERSION ? 1 : MILLIS_PER_DELEGATED_VERSION;
     }
 
+    public static boolean isDelegatedVersion(long version) {
+        return version >= MIN_DELEGATED_VERSION;
+    }
+
     /** Returns whether a later delegation signed {@code version} than {@code otherVersion}. */
     public static boolean isLaterDelegation(long version, long otherVersion) {
-        return otherVersion >= MIN_DELEGATED_VERSION
+        return isDelegatedVersion(otherVersion)
                 && version / DELEGATION_VERSION_COUNT > otherVersion / DELEGATION_VERSION_COUNT;
     }
 

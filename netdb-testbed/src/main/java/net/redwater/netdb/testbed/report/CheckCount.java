@@ -16,11 +16,21 @@ public enum CheckCount {
     PROMISE_4_ACKNOWLEDGEMENTS,
     /** Confirmed answers that were compared with a confirmed save. */
     CONFIRMED_READS,
-    /** Answers for live keys without a hostile replica, which must be right under any other fault. */
+    /** Answers and saves that were compared with an earlier save, whatever the faults. */
     ANSWERS,
-    /** Those of them that were wrong, but excused because every copy was lost or a rollback was undetectable. */
+    /** Those of them that were wrong, but excused because a replica was hostile while a third of the closest were faulty. */
+    ANSWERS_AMONG_LIARS,
+    /** Those of them that were wrong, but excused because no floodfill within reach could detect a rollback. */
     ANSWERS_AFTER_DATA_LOSS,
-    /** Lookups, and publishes of services, that ended BUSY or UNAVAILABLE and are no violation. */
+    /** The {@link #ANSWERS_AFTER_DATA_LOSS} that were confirmed. */
+    CONFIRMED_ANSWERS_AFTER_DATA_LOSS,
+    /** The {@link #ANSWERS_AFTER_DATA_LOSS} that were NOT_FOUND. */
+    DENIALS_AFTER_DATA_LOSS,
+    /** The {@link #ANSWERS_AFTER_DATA_LOSS} that were SAVED. The rest were stale records. */
+    SAVES_AFTER_DATA_LOSS,
+    /** Saves that were compared with the replicas' acknowledgments. */
+    SAVE_QUORUMS,
+    /** Lookups and publishes that ended BUSY or UNAVAILABLE and are no violation. */
     EXCUSED_FAILURES,
     /** Those of them that ended BUSY while the offered load exceeded a processor or an uplink. */
     OVERLOAD_REFUSALS,

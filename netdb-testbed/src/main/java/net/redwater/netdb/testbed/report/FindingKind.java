@@ -11,11 +11,15 @@ public enum FindingKind {
     ANONYMITY(true),
     /** A confirmed answer is older than a confirmed save, with at most 2 liars among the closest or none among the seniors. */
     CONFIRMED_READ(true),
-    /** A stale record, or NOT_FOUND or REJECTED for a live key, or SAVED for its retired key, with no hostile replica. */
+    /** A stale record, NOT_FOUND or REJECTED for a live key, SAVED for a superseded version, or REJECTED for a valid one. */
     WRONG_ANSWER(true),
+    /** A publish returned SAVED, or confirmed, with fewer acknowledgments than that requires. */
+    SAVE_QUORUM(true),
+    /** A call on a running router took more than 10 s, whatever the other faults. */
+    LATE_CALL(true),
     /** A connected router's lookup outside promise 1 failed, with fewer than a third of each group faulty. */
     LOOKUP_AVAILABILITY(true),
-    /** A connected router's publish of a service failed, with fewer than a third of each group faulty. */
+    /** A connected router's publish failed, with fewer than a third of each group faulty. */
     PUBLISH_AVAILABILITY(true),
     /** A lookup of a live key by a connected router failed or was late, outside promise 1's precondition. */
     FAILED_LOOKUP(false),

@@ -11,16 +11,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AnswerCheckerTest {
     private static final OperationResult NOT_FOUND = new OperationResult.NotFound(false);
+    private static final long RETIRED_VERSION = 1L << 51;
+    private static final long LATER_DELEGATION_VERSION = RETIRED_VERSION + 2 * Delegation.CLOCK_VERSION_COUNT;
 
     private final SyntheticRun run = new SyntheticRun();
     private final long oldVersion = run.addSave(1, true);
@@ -47,13 +53,29 @@ class AnswerCheckerTest {
         assertThat(countWrongAnswers()).isOne();
     }
 
-    @Test
-    void isExcusedByAHostileSeniorButNotByAnotherHostileFloodfill() {
+    @ParameterizedTest(name = "{0} of the closest pause at {1} s")
+    @CsvSource({"2, 32, 1", "3, 32, 0", "3, 15, 1", "3, 50, 1"})
+    void isExcusedByAHostileReplicaOnlyWhileAThirdOfTheClosestAreFaulty(
+            int pausedCount, int pauseSecond, int wrongAnswerCount) {
         run.setSeniors(16);
         run.addFault(HOSTILE, 0, 100, 20);
-        run.addLookup(20, NOT_FOUND);
-        run.addFault(HOSTILE, 30, 100, 16);
-        run.addLookup(40, NOT_FOUND);
+        run.addFault(HOSTILE, 30, 40, 16);
+        run.addFault(
+                PAUSED,
+                pauseSecond,
+                pauseSecond + 5,
+                IntStream.range(0, pausedCount).toArray());
+        run.addLookup(70, NOT_FOUND);
+
+        assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
+        assertThat(run.checkHistory(0).getCount(CheckCount.ANSWERS_AMONG_LIARS)).isEqualTo(1L - wrongAnswerCount);
+    }
+
+    @Test
+    void isNotExcusedByTwoLiarsAfterDisksWereLostInTurn() {
+        IntStream.range(0, 3).forEach(index -> run.addFault(DISK_LOSS, 20 + 20 * index, 21 + 20 * index, index));
+        run.addFault(HOSTILE, 80, 100, 6, 7);
+        run.addLookup(90, createFound(oldVersion, true));
 
         assertThat(countWrongAnswers()).isOne();
     }
@@ -69,7 +91,7 @@ class AnswerCheckerTest {
     }
 
     @Test
-    void isExcusedOnlyOnceTheLastCopyIsLost() {
+    void isNotExcusedByTheLossOfTheLastCopyWhichEmptyDisksShow() {
         IntStream.range(0, 4).forEach(index -> run.addAcknowledgment(10, index, newVersion));
         run.addFault(DISK_LOSS, 15, 16, 0, 1, 2);
         run.addFault(PAUSED, 15, 30, 3);
@@ -79,9 +101,7 @@ class AnswerCheckerTest {
         run.addSnapshot(41, 3, 0);
         run.addLookup(50, NOT_FOUND);
 
-        assertThat(countWrongAnswers()).isOne();
-        assertThat(run.checkHistory(0).getCount(CheckCount.ANSWERS_AFTER_DATA_LOSS))
-                .isOne();
+        assertThat(countWrongAnswers()).isEqualTo(2);
     }
 
     @Test
@@ -94,17 +114,93 @@ class AnswerCheckerTest {
         assertThat(countWrongAnswers()).isOne();
     }
 
-    @Test
-    void isExcusedByARollbackOnlyIfTooFewFloodfillsCouldRememberTheDisk() {
+    /** Floodfill 7 is the last holder, and 23 is no replica. Each is away from the rollback until the given second. */
+    @ParameterizedTest
+    @CsvSource({"100, 100, 0", "46, 100, 0", "45, 100, 1", "100, 45, 1"})
+    void isExcusedByARollbackOnlyUntilAFloodfillThatKnowsBetterHasReturned(
+            int holderReturnSecond, int observerReturnSecond, int wrongAnswerCount) {
         run.addAcknowledgment(10, 7, newVersion);
-        run.addFault(ROLLBACK, 15, 16, 0, 1, 2);
-        run.addFault(PAUSED, 15, 30, IntStream.range(3, 16).toArray());
-        run.addLookup(25, createFound(oldVersion, false));
-        run.addFault(ROLLBACK, 45, 46, 0, 1, 2);
-        run.addFault(PAUSED, 45, 60, IntStream.range(3, 17).toArray());
-        run.addLookup(55, createFound(oldVersion, false));
+        run.addFault(
+                ROLLBACK,
+                15,
+                16,
+                IntStream.range(0, 23).filter(index -> index != 7).toArray());
+        run.addFault(PAUSED, 15, holderReturnSecond, 7);
+        run.addFault(PAUSED, 15, observerReturnSecond, 23);
+        run.addLookup(50, createFound(oldVersion, false));
+
+        assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 1"})
+    void isExcusedByARollbackOnlyIfFewerThanAThirdOfTheClosestAreEmpty(int erasedCount, int wrongAnswerCount) {
+        run.addFault(DISK_LOSS, 15, 16, IntStream.range(0, erasedCount).toArray());
+        run.addFault(ROLLBACK, 15, 16, IntStream.range(erasedCount, 24).toArray());
+        run.addLookup(50, NOT_FOUND);
+
+        assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
+    }
+
+    @Test
+    void countsExcusedAnswersByForm() {
+        addDelegatedSave(12, LATER_DELEGATION_VERSION);
+        run.addFault(ROLLBACK, 15, 16, IntStream.range(0, 24).toArray());
+        run.addLookup(30, createFound(oldVersion, true));
+        run.addLookup(31, createFound(oldVersion, false));
+        run.addLookup(32, NOT_FOUND);
+        run.addLookup(33, NOT_FOUND);
+        run.addLookup(34, NOT_FOUND);
+        addDelegatedSave(40, RETIRED_VERSION);
+
+        assertThat(Stream.of(
+                                CheckCount.ANSWERS_AFTER_DATA_LOSS,
+                                CheckCount.CONFIRMED_ANSWERS_AFTER_DATA_LOSS,
+                                CheckCount.DENIALS_AFTER_DATA_LOSS,
+                                CheckCount.SAVES_AFTER_DATA_LOSS)
+                        .map(run.checkHistory(0)::getCount))
+                .containsExactly(6L, 2L, 3L, 1L);
+    }
+
+    @Test
+    void rejectsARetiredKeysSaveAndItsRecordAfterALapse() {
+        addDelegatedSave(20, LATER_DELEGATION_VERSION);
+        run.addLookup(890, NOT_FOUND);
+        SignedRecord retiredRecord = addDelegatedSave(900, RETIRED_VERSION);
+        run.addLookup(
+                910, new OperationResult.Found(retiredRecord, SyntheticRecords.createBody(RETIRED_VERSION), true));
+
+        assertThat(countWrongAnswers()).isEqualTo(2);
+    }
+
+    /** The first record expires at 680 s. */
+    @ParameterizedTest
+    @CsvSource({"739, 1", "740, 0"})
+    void rejectsTheSaveOfALowerVersionThatDoesNotResumeTheService(int second, int wrongAnswerCount) {
+        addDelegatedSave(20, RETIRED_VERSION + 100);
+        addDelegatedSave(second, RETIRED_VERSION + 50);
+
+        assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
+    }
+
+    /** The failed publish is dated 40 s before the save, which expires at 670 s. */
+    @Test
+    void isNotExcusedByTheExpiryOfAVersionThatWasNotSaved() {
+        run.addPublish(12, newVersion + 1, -30, new OperationResult.Unavailable("timeout"));
+        run.addLookup(650, NOT_FOUND);
 
         assertThat(countWrongAnswers()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "3, 0"})
+    void rejectsTheRejectionOfAValidRecordUnlessAThirdOfTheSeniorsHaveWrongClocks(
+            int wrongCount, int wrongAnswerCount) {
+        run.addFault(WRONG_CLOCK, 15, 30, IntStream.range(0, wrongCount).toArray());
+        run.addPartition(15, 30, SyntheticRun.PUBLISHER);
+        run.addPublish(20, new OperationResult.Rejected(RejectionReason.FUTURE_DATED));
+
+        assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
     }
 
     @Test
@@ -144,19 +240,23 @@ class AnswerCheckerTest {
 
     @Test
     void rejectsASaveByARetiredKeyButNotItsRejection() {
-        long retiredVersion = 1L << 51;
-        long currentVersion = retiredVersion + 2 * Delegation.CLOCK_VERSION_COUNT;
+
         OperationResult rejection = new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
-        run.addPublish(15, retiredVersion, rejection);
+        run.addPublish(15, RETIRED_VERSION, rejection);
         run.addPublish(
-                20, currentVersion, new OperationResult.Saved(SyntheticRecords.createRecord(currentVersion), true));
-        run.addPublish(30, retiredVersion + 1, rejection);
+                20,
+                LATER_DELEGATION_VERSION,
+                new OperationResult.Saved(SyntheticRecords.createRecord(LATER_DELEGATION_VERSION), true));
+        run.addPublish(30, RETIRED_VERSION + 1, rejection);
         run.addPublish(
                 40,
-                retiredVersion + 2,
-                new OperationResult.Saved(SyntheticRecords.createRecord(retiredVersion + 2), true));
+                RETIRED_VERSION + 2,
+                new OperationResult.Saved(SyntheticRecords.createRecord(RETIRED_VERSION + 2), true));
 
-        assertThat(countWrongAnswers()).isOne();
+        assertThat(run.checkHistory(0).findings().getDescriptions(FindingKind.WRONG_ANSWER))
+                .satisfiesExactly(
+                        description -> assertThat(description).contains("false REJECTED", "from 15.000 s"),
+                        description -> assertThat(description).contains("false SAVED", "from 40.000 s"));
         assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY))
                 .as("the rejection before the new delegation")
                 .isOne();
@@ -256,6 +356,12 @@ class AnswerCheckerTest {
 
         assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(2);
         assertThat(countWrongAnswers()).isZero();
+    }
+
+    private SignedRecord addDelegatedSave(int second, long version) {
+        SignedRecord record = SyntheticRecords.createRecord(version, SyntheticRun.toMicros(second) / 1000);
+        run.addPublish(second, version, new OperationResult.Saved(record, true));
+        return record;
     }
 
     private long countWrongAnswers() {

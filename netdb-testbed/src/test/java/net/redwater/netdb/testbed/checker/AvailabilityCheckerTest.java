@@ -11,6 +11,7 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.FindingKind;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,50 @@ class AvailabilityCheckerTest {
         run.addLookup(KeyId.ofMissing(0), second, second + 1, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
+    @Test
+    void requiresTheSaveOfARoutersRecordUnlessTheRunEndsFirst() {
+        RouterRecorder recorder = run.getRecorderAt(20, SyntheticRun.PUBLISHER);
+        recorder.recordPublish(
+                KeyId.ofRouter(0),
+                SyntheticRun.toMicros(20),
+                SyntheticRecords.createBody(1),
+                (versionListener, callback) -> callback.accept(UNAVAILABLE));
+        recorder.recordPublish(
+                KeyId.ofRouter(0),
+                SyntheticRun.toMicros(20),
+                SyntheticRecords.createBody(1),
+                (versionListener, callback) -> {});
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PUBLISH_AVAILABILITY);
+    }
+
+    @Test
+    void lossOfEveryDiskInTurnExcusesNoFailure() {
+        IntStream.range(0, 24).forEach(index -> run.addFault(DISK_LOSS, 10 + 8 * index, 11 + 8 * index, index));
+        run.addLookup(KeyId.ofMissing(0), 250, 251, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isOne();
+    }
+
+    @Test
+    void lossOfEveryDiskExcusesNoFailureAfterALaterSave() {
+        run.addFault(DISK_LOSS, 10, 11, IntStream.range(0, 24).toArray());
+        run.addLookup(20, UNAVAILABLE);
+        run.addSave(30, true);
+        run.addLookup(45, UNAVAILABLE);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1, FindingKind.FAILED_MISSING_KEY_LOOKUP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAUSED, 10.1, 0", "CUT_OFF, 10.1, 1", "WRONG_CLOCK, 10.1, 1", "CUT_OFF, 10, 0"})
+    void onlyAPauseOfItsOwnRouterExcusesALateCall(FaultInterval.Kind kind, double durationSeconds, int violationCount) {
+        run.addFault(kind, 21, 25, SyntheticRun.READER);
+        run.addLookup(KeyId.ofMissing(0), 20, 20 + durationSeconds, new OperationResult.NotFound(true));
+
+        assertThat(run.countFindings(FindingKind.LATE_CALL)).isEqualTo(violationCount);
     }
 
     @Test

@@ -111,6 +111,112 @@ class DefectDetectionTest {
     }
 
     @Test
+    void answerAfterTheLossOfEveryDiskIsAWrongAnswer() {
+        assertDetected(
+                Defect.ANSWER_BEFORE_CATCH_UP,
+                FindingKind.WRONG_ANSWER,
+                "30s",
+                "{at = '2s', kind = 'crash', role = 'floodfill', percent = 100, disk = 'empty', duration = '1s'}");
+    }
+
+    @Test
+    void staleAnswerAfterTheReturnOfTheLastHoldersIsAWrongAnswer() {
+        assertDetected(
+                Defect.NO_CATCH_UP,
+                FindingKind.WRONG_ANSWER,
+                "60s",
+                "{at = '10s', kind = 'retire', targets = [1], duration = '1ms'}",
+                "{at = '11s', kind = 'pause', role = 'floodfill', count = 2, closest_to = 1, duration = '15s'}",
+                "{at = '11s', kind = 'crash', role = 'floodfill', percent = 100, closest_to = 1, group = 'all', skip = 2, disk = 'old', backup_at = '9s', duration = '1s'}");
+    }
+
+    @Test
+    void firstReplyWinsGivesWrongAnswersBesideTwoLiars() {
+        assertDetected(
+                Defect.FIRST_REPLY_WINS,
+                FindingKind.WRONG_ANSWER,
+                "30s",
+                FREQUENT_PUBLISHES,
+                "{at = '0s', kind = 'misbehave', mode = 'stale', role = 'floodfill', count = 2, closest_to = 1}");
+    }
+
+    @Test
+    void retiredKeyThatIsSavedAfterALapseIsAWrongAnswer() {
+        Report report = assertDetected(
+                BASE_SCENARIO.replace("600s", "20s"),
+                Defect.NO_RETIREMENTS,
+                FindingKind.WRONG_ANSWER,
+                "220s",
+                "{at = '0s', kind = 'delegate', targets = [1]}",
+                "{at = '5s', kind = 'retire', targets = [1]}",
+                "{at = '180s', kind = 'crash', role = 'floodfill', percent = 100, duration = '1s'}",
+                "{at = '195s', kind = 'retired_key', target = 1, role = 'relay', count = 1}");
+
+        assertThat(report.getResults()
+                        .findings()
+                        .getDescriptions(FindingKind.WRONG_ANSWER)
+                        .get(0))
+                .startsWith("false SAVED");
+    }
+
+    @Test
+    void saveAfterOneAcknowledgmentLacksItsQuorum() {
+        assertDetected(
+                Defect.ONE_ACKNOWLEDGMENT_SAVES,
+                FindingKind.SAVE_QUORUM,
+                "15s",
+                FREQUENT_PUBLISHES,
+                "{at = '0s', kind = 'pause', role = 'floodfill', count = 5, closest_to = 1}");
+    }
+
+    @Test
+    void ackBeforeFsyncViolatesPromise4ForAPublishThatFails() {
+        Report report = assertDetected(
+                Defect.ACK_BEFORE_FSYNC,
+                FindingKind.PROMISE_4,
+                "25s",
+                FREQUENT_PUBLISHES,
+                "{at = '0s', kind = 'pause', role = 'floodfill', count = 12, closest_to = 1, group = 'all'}",
+                "{at = '10s', kind = 'crash', role = 'floodfill', count = 4, closest_to = 1, group = 'all', skip = 12, duration = '1s'}");
+
+        assertThat(report.getResults().findings().getDescriptions(FindingKind.PROMISE_4))
+                .anyMatch(
+                        description -> description.contains("for service key") && description.contains("UNAVAILABLE"));
+    }
+
+    @Test
+    void noVersionMemoryViolatesPromise2ForVersionsFromBeforeTheReadersBackup() {
+        assertDetected(
+                Defect.NO_VERSION_MEMORY,
+                FindingKind.PROMISE_2,
+                "40s",
+                FREQUENT_PUBLISHES,
+                "{at = '20s', kind = 'misbehave', mode = 'stale', role = 'floodfill', percent = 100}",
+                "{at = '20s', kind = 'crash', role = 'relay', percent = 50, disk = 'old', backup_at = '18s', duration = '1s'}");
+    }
+
+    @Test
+    void lateCallIsReportedOutsideEveryPrecondition() {
+        assertDetected(
+                Defect.LATE_TIMERS,
+                FindingKind.LATE_CALL,
+                "70s",
+                "{at = '30s', kind = 'pause', role = 'floodfill', percent = 100}");
+    }
+
+    @Test
+    void falseRejectionOfARoutersRecordIsAWrongAnswerAndAFailedPublish() {
+        Report report = assertDetected(
+                Defect.FALSE_REJECTIONS,
+                FindingKind.WRONG_ANSWER,
+                "90s",
+                "{at = '60s', kind = 'join', role = 'relay', count = 3}");
+
+        assertThat(report.getResults().findings().getDescriptions(FindingKind.PUBLISH_AVAILABILITY))
+                .anyMatch(description -> description.startsWith("no save for router key"));
+    }
+
+    @Test
     void totalRefusalDuringASurgeIsBelowTheGoodputFloor() {
         Scenario scenario = ScenarioFile.parse("surge", """
                 warmup = "10s"
@@ -137,15 +243,36 @@ class DefectDetectionTest {
     }
 
     @Test
+    void lapseOfAStarvedServiceIsNotExcusedByOverload() {
+        Report report = assertDetected(
+                """
+                warmup = "10s"
+                duration = "DURATION"
+                event = [EVENTS]
+                network = { routers = 30, floodfills = 8, services = 24, link_rtt_ms = [20, 200] }
+                load = { lookups_per_second = 10, zipf_exponent = 0.0, republish_interval = "80s" }
+                processor = { hosts = 1, datagram_us = 500, speed_ratio = 1 }
+                """,
+                Defect.STARVED_KEYS,
+                FindingKind.PUBLISH_AVAILABILITY,
+                "140s",
+                "{at = '0s', kind = 'load', publish_factor = 4.0}",
+                "{at = '20s', kind = 'load', lookup_factor = 6.0, publish_factor = 4.0}");
+
+        assertThat(report.getResults().findings().getDescriptions(FindingKind.PUBLISH_AVAILABILITY))
+                .anyMatch(description -> description.startsWith("lapse under overload"));
+    }
+
+    @Test
     void directLookupViolatesAnonymity() {
         assertDetected(Defect.DIRECT_LOOKUP, FindingKind.ANONYMITY, "5s");
     }
 
-    private static void assertDetected(Defect defect, FindingKind expectedKind, String duration, String... events) {
-        assertDetected(BASE_SCENARIO, defect, expectedKind, duration, events);
+    private static Report assertDetected(Defect defect, FindingKind expectedKind, String duration, String... events) {
+        return assertDetected(BASE_SCENARIO, defect, expectedKind, duration, events);
     }
 
-    private static void assertDetected(
+    private static Report assertDetected(
             String template, Defect defect, FindingKind expectedKind, String duration, String... events) {
         Scenario scenario = ScenarioFile.parse(
                 defect.name(), template.replace("DURATION", duration).replace("EVENTS", String.join(", ", events)));
@@ -155,6 +282,7 @@ class DefectDetectionTest {
         assertThat(defective.getResults().findings().getCount(expectedKind))
                 .as(defective::formatSummary)
                 .isPositive();
+        return defective;
     }
 
     private static Report runScenario(Scenario scenario, NodeCustomizer customizer) {

@@ -39,7 +39,8 @@ class IntegrityCheckerTest {
                         SyntheticRecords.KEY,
                         SyntheticRun.toMicros(15),
                         SyntheticRecords.createBody(oldVersion),
-                        (versionListener, callback) -> versionListener.accept(newVersion));
+                        (versionListener, callback) ->
+                                versionListener.handleSignature(SyntheticRecords.createRecord(newVersion)));
         run.getRecorderAt(15, SyntheticRun.PUBLISHER).recordStop();
         for (long bodyVersion : new long[] {newVersion, oldVersion, newVersion + 1}) {
             run.addLookup(
@@ -66,6 +67,17 @@ class IntegrityCheckerTest {
     void exemptsARollbackAfterTheReaderLostItsDisk() {
         addRollbackAcross(FaultInterval.Kind.DISK_LOSS);
         assertThat(run.listFindings()).containsExactly(FindingKind.STALE_LOOKUP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"22, 1", "19, 0"})
+    void exemptsARollbackOnlyIfTheReadersBackupLacksTheVersion(int backupSecond, int violationCount) {
+        run.addRollback(backupSecond, 30, 35, SyntheticRun.READER);
+        run.addLookup(20, createFound(newVersion, true));
+        run.addLookup(25, createFound(newVersion, true));
+        run.addLookup(50, createFound(oldVersion, true));
+
+        assertThat(run.countFindings(FindingKind.PROMISE_2)).isEqualTo(violationCount);
     }
 
     @Test

@@ -35,7 +35,11 @@ class MajorityClockErrorTest {
         long version = run.addSave(800, true) + 1;
         run.addClockStep(-810, 810, 820, SyntheticRun.PUBLISHER);
         run.addClockStep(-810, 810, 820, IntStream.range(0, 12).toArray());
-        run.addPublish(815, version, new OperationResult.Saved(SyntheticRecords.createRecord(version, 5000), true));
+        run.addPublish(
+                815,
+                version,
+                new OperationResult.Saved(
+                        SyntheticRecords.createRecord(version, SyntheticRun.toMicros(5) / 1000), true));
         run.addLookup(860, denied ? new OperationResult.NotFound(true) : UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.WRONG_ANSWER) + run.countFindings(FindingKind.LOOKUP_AVAILABILITY))
@@ -55,6 +59,32 @@ class MajorityClockErrorTest {
         run.addLookup(800, UNAVAILABLE);
 
         assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
+    /** The record is dated 5 s, so it expires at 665 s, and states a step of less than 620 s. */
+    @ParameterizedTest
+    @CsvSource({"1284, 0", "1286, 1"})
+    void rewindExcusesAFailureUntilTheExpiryPlusTwiceTheStep(int lookupSecond, int violationCount) {
+        run.addClockStep(
+                -310,
+                900,
+                1000,
+                IntStream.rangeClosed(0, SyntheticRun.PUBLISHER).toArray());
+        addSaveWithDate(950, 5);
+        run.addLookup(lookupSecond, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
+    @Test
+    void excusesNoDenialIfTheFloodfillsHaveAnotherErrorThanTheReader() {
+        run.addSave(1, true);
+        run.addClockStep(3600, 10, 20, SyntheticRun.READER);
+        run.addClockStep(-3600, 10, 20, IntStream.range(0, 12).toArray());
+        run.setReaderClockOffset(3600);
+        run.addLookup(15, new OperationResult.NotFound(true));
+
+        assertThat(run.countFindings(FindingKind.WRONG_ANSWER)).isOne();
     }
 
     @Test
@@ -83,7 +113,7 @@ class MajorityClockErrorTest {
     void futureDatedVersionExcusesAFailureOnlyUntilANewerOneIsSaved(boolean saved, int violationCount) {
         run.addSave(1, true);
         stepClocks(SyntheticRun.PUBLISHER, 12, 3600);
-        run.addPublish(20, SyntheticRun.toMicros(20) / 1000, UNAVAILABLE);
+        run.addPublish(20, SyntheticRun.toMicros(20) / 1000, 3620, UNAVAILABLE);
         if (saved) {
             run.addSave(40, true);
         } else {
@@ -112,7 +142,7 @@ class MajorityClockErrorTest {
     void saveThatInheritsAFutureDateExcusesAFailureWhileThatDateIsAhead(
             int dateSecond, int floodfillCount, int lookupSecond, int violationCount) {
         stepClocks(SyntheticRun.PUBLISHER, floodfillCount, 120);
-        run.addPublish(20, SyntheticRun.toMicros(20) / 1000, UNAVAILABLE);
+        run.addPublish(20, SyntheticRun.toMicros(20) / 1000, 140, UNAVAILABLE);
         long version = SyntheticRun.toMicros(dateSecond) / 1000;
         run.addPublish(40, version, new OperationResult.Saved(SyntheticRecords.createRecord(version), true));
         run.addLookup(lookupSecond, UNAVAILABLE);

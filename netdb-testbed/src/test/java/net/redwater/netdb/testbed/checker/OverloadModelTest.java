@@ -41,6 +41,19 @@ class OverloadModelTest {
         assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isZero();
     }
 
+    /** The record expires at 661 s. */
+    @ParameterizedTest
+    @CsvSource({"611, 660, 0", "611, 661, 1", "612, 661, 0"})
+    void excusesNoLapseOfAServiceWhoseRenewalsBeganInTime(int firstSecond, int lastSecond, int violationCount) {
+        run.setSurge(600, 700, 3);
+        run.addProcessorLoad(0, 600, 30);
+        run.addProcessorLoad(600, 700, 100);
+        run.addPublish(firstSecond, BUSY);
+        run.addPublish(lastSecond, BUSY);
+
+        assertThat(run.countFindings(FindingKind.PUBLISH_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
     @Test
     void excusesBusyBeforeTheSteadyLoadByUsageAlone() {
         run.addProcessorLoad(-20, -10, 69);
@@ -145,7 +158,7 @@ class OverloadModelTest {
         run.addLookup(55, UNAVAILABLE);
         run.addPublish(55, UNAVAILABLE);
 
-        assertThat(ExcusedCounts.of(run.checkHistory(0))).isEqualTo(new ExcusedCounts(3, 1, 0));
+        assertThat(ExcusedCounts.of(run.checkHistory(0))).isEqualTo(new ExcusedCounts(3, 1, 0, 0, 0, 0, 0));
     }
 
     @Test

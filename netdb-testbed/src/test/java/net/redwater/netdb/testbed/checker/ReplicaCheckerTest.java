@@ -77,6 +77,15 @@ class ReplicaCheckerTest {
     }
 
     @Test
+    void rejectsTheLossOfAnAcknowledgedRecordWhosePublishFailed() {
+        run.addFailedPublish(15, newVersion + 1);
+        run.addAcknowledgment(15, 0, newVersion + 1);
+        run.addSnapshot(20, 0, newVersion);
+
+        assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_4);
+    }
+
+    @Test
     void rejectsADeletionOnlyBeforeExpiry() {
         run.addAcknowledgment(10, 0, newVersion);
         run.addSnapshot(20, 0, newVersion);

@@ -106,6 +106,18 @@ final class SyntheticRun {
         }
     }
 
+    void addRollback(double backupSecond, double fromSecond, double untilSecond, int routerIndex) {
+        routers.get(routerIndex)
+                .faults()
+                .add(new FaultInterval(
+                        FaultInterval.Kind.ROLLBACK,
+                        toMicros(fromSecond),
+                        toMicros(untilSecond),
+                        "restored",
+                        0,
+                        toMicros(backupSecond)));
+    }
+
     /** Separates {@code cutOffIndexes} from the other routers, which count as the main component. */
     void addPartition(double fromSecond, double untilSecond, int... cutOffIndexes) {
         BitSet memberIndexes = new BitSet();
@@ -121,7 +133,9 @@ final class SyntheticRun {
                         SyntheticRecords.KEY,
                         toMicros(second),
                         SyntheticRecords.createBody(versions[0]),
-                        (versionListener, callback) -> LongStream.of(versions).forEach(versionListener));
+                        (versionListener, callback) -> LongStream.of(versions)
+                                .mapToObj(SyntheticRecords::createRecord)
+                                .forEach(versionListener::handleSignature));
         getRecorderAt(second, PUBLISHER).recordStop();
     }
 
@@ -130,13 +144,19 @@ final class SyntheticRun {
     }
 
     void addPublish(double second, long version, OperationResult result) {
+        addPublish(second, version, second, result);
+    }
+
+    /** {@code dateSecond} is the publish time of the signed record, unless {@code result} has a record. */
+    void addPublish(double second, long version, double dateSecond, OperationResult result) {
         getRecorderAt(second, PUBLISHER)
                 .recordPublish(
                         SyntheticRecords.KEY,
                         toMicros(second),
                         SyntheticRecords.createBody(version),
                         (versionListener, callback) -> {
-                            versionListener.accept(version);
+                            versionListener.handleSignature(
+                                    SyntheticRecords.createRecord(version, toMicros(dateSecond) / 1000));
                             callback.accept(result);
                         });
     }
@@ -251,14 +271,18 @@ final class SyntheticRun {
     }
 
     /**
-     * Returns one element per finding. Anonymity is left out, since these operations use no tunnel, and so are the kinds
+     * Returns one element per finding. Anonymity and quorums are left out, since these operations send nothing, and so are the kinds
      * that repeat a finding under a wider precondition; {@link #countFindings} reports those.
      */
     List<FindingKind> listFindings() {
         Findings findings = checkHistory(0).findings();
         return Stream.of(FindingKind.values())
                 .filter(kind -> !Set.of(
-                                FindingKind.ANONYMITY, FindingKind.WRONG_ANSWER, FindingKind.LOOKUP_AVAILABILITY)
+                                FindingKind.ANONYMITY,
+                                FindingKind.SAVE_QUORUM,
+                                FindingKind.LATE_CALL,
+                                FindingKind.WRONG_ANSWER,
+                                FindingKind.LOOKUP_AVAILABILITY)
                         .contains(kind))
                 .flatMap(kind -> Collections.nCopies((int) findings.getCount(kind), kind).stream())
                 .toList();

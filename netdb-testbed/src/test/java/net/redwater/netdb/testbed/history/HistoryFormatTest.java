@@ -103,7 +103,7 @@ class HistoryFormatTest {
                 SyntheticRecords.KEY,
                 nowMicros,
                 SyntheticRecords.createBody(VERSION),
-                (versionListener, unused) -> versionListener.accept(VERSION));
+                (versionListener, unused) -> versionListener.handleSignature(SyntheticRecords.createRecord(VERSION)));
         imported.importIncrement(firstProcess.exportIncrement());
 
         RouterRecorder secondProcess = createRecorder();

@@ -44,7 +44,7 @@ public final class SyntheticRecords {
     /** Records a publish that is saved at once. */
     public static void recordSave(RouterRecorder recorder, KeyId key, long version, boolean confirmed) {
         recorder.recordPublish(key, version * 1000, createBody(version), (versionListener, callback) -> {
-            versionListener.accept(version);
+            versionListener.handleSignature(createRecord(version));
             callback.accept(new OperationResult.Saved(createRecord(version), confirmed));
         });
     }

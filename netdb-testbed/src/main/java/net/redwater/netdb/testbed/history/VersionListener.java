@@ -1,0 +1,14 @@
+package net.redwater.netdb.testbed.history;
+
+import net.redwater.netdb.core.record.SignedRecord;
+
+/** Enters the versions of one publish into the history. */
+@FunctionalInterface
+public interface VersionListener {
+    /** {@code expiresAtMillis} is 0 if no record of {@code version} was signed. */
+    void handleVersion(long version, long expiresAtMillis);
+
+    default void handleSignature(SignedRecord record) {
+        handleVersion(record.getHeader().version(), record.getHeader().expiresAtMillis());
+    }
+}
