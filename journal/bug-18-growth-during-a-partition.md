@@ -26,7 +26,8 @@ would suffice without the stop of admissions.
 It showed that an early newcomer could lift a side from under a third to over it, so the cut-off now applies to the common table too.
 
 The random scenarios have three such patterns. With the rules for splits, backups and opt-outs disabled, 13 of 45 seeds failed: 10 of `ERASED_FOUNDERS` and 3 of `OPT_OUTS`. None
-of `GROWTH_DURING_PARTITION` did, nor in 40 further seeds, so that pattern is no test of this bug.
+of `GROWTH_DURING_PARTITION` did, nor in 40 further seeds, because a random partition rarely left the larger side enough volunteers. Above seed 10,000,000 they all join that side: without the stop of admissions and
+the refusals of newcomers, 2 of the first 16 such seeds have wrong answers, and none with them.
 
 **Cost.** Volunteers wait while a third of the floodfills, and at least 4 or half, are silent. Votes have a new flag, and earlier releases discard a vote that sets it. `state.db` has a new row.
 

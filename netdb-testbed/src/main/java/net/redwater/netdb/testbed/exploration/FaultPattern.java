@@ -81,6 +81,9 @@ public enum FaultPattern {
     /** Above {@link #LAST_THREE_SET_SEED}, the patterns of the last quarter of each block, in turn. */
     private static final List<FaultPattern> FOURTH_SET = List.of(GROWTH_DURING_PARTITION, OPT_OUTS, ERASED_FOUNDERS);
 
+    /** Above this seed, hostile routers draw from all modes, and volunteers outnumber the smaller side of a partition. */
+    static final long LAST_COMMON_MODES_SEED = 10_000_000;
+
     /** Returns the pattern of the scenario that {@code seed} generates. */
     public static FaultPattern fromSeed(long seed) {
         int quarterIndex = Math.floorMod(seed - 1, BLOCK_SIZE) / SET_SIZE;

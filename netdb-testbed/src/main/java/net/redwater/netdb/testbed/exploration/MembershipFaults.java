@@ -26,6 +26,15 @@ final class MembershipFaults {
                 .putNumber("percent", draft.selectValue(List.of(35, 40, 45, 50)));
     }
 
+    /** The volunteers all join the larger side, and would dilute the other below the third at which removals stop. */
+    void addOneSidedGrowth() {
+        long partitionMillis = draft.generateMillis(0, 10);
+        draft.beginFault("partition", partitionMillis, draft.generateMillis(190, 225), Role.ANY)
+                .putNumber("percent", 45);
+        addVolunteers(
+                partitionMillis + draft.generateMillis(1, 10), random.nextInt(floodfillCount / 2, floodfillCount));
+    }
+
     /** At least 3 floodfills stay. A partition may begin around the removal, and some routers restart then. */
     void addOptOuts() {
         long atMillis = draft.generateMillis(0, 20);

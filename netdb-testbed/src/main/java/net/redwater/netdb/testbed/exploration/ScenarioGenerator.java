@@ -21,6 +21,8 @@ public final class ScenarioGenerator {
     private final RandomGenerator random;
     private final FaultPattern pattern;
     private final int serviceKeyPercent;
+    private final List<MisbehaviorMode> hostileModes;
+    private final boolean hasOneSidedGrowth;
     private final ScenarioDraft draft;
     private final ScenarioText text;
     private final int floodfillCount;
@@ -32,12 +34,15 @@ public final class ScenarioGenerator {
         text = draft.text;
         pattern = FaultPattern.fromSeed(seed);
         serviceKeyPercent = seed > FaultPattern.LAST_FIXED_SEED && (seed - 1) / 32 % 2 == 1 ? 50 : 0;
+        boolean isExtended = seed > FaultPattern.LAST_COMMON_MODES_SEED;
+        hostileModes = isExtended ? List.of(MisbehaviorMode.values()) : MisbehaviorMode.getCommonModes();
+        hasOneSidedGrowth = isExtended && pattern == FaultPattern.GROWTH_DURING_PARTITION;
         boolean small = pattern == FaultPattern.SMALL_NETWORK || random.nextInt(8) == 0;
         floodfillCount = switch (pattern) {
             // The up to 16 replicas are removed only if they are a minority of the floodfills (R15).
             case REMOVED_REPLICAS -> random.nextInt(36, 43);
             case SMALL_STORES -> random.nextInt(4, 11);
-            case GROWTH_DURING_PARTITION, OPT_OUTS -> random.nextInt(5, 21);
+            case GROWTH_DURING_PARTITION, OPT_OUTS -> hasOneSidedGrowth ? random.nextInt(9, 14) : random.nextInt(5, 21);
             case ERASED_FOUNDERS -> random.nextBoolean() ? random.nextInt(3, 8) : random.nextInt(17, 31);
             default -> small ? random.nextInt(3, 9) : random.nextInt(9, 37);
         };
@@ -164,7 +169,13 @@ public final class ScenarioGenerator {
             case RETIRED_KEY -> correlated.addRetiredKeyWithEmptyDisks();
             case LAPSED_SERVICE -> correlated.addLapsedService();
             case COMBINED -> correlated.addCombination();
-            case GROWTH_DURING_PARTITION -> membership.addGrowthDuringPartition();
+            case GROWTH_DURING_PARTITION -> {
+                if (hasOneSidedGrowth) {
+                    membership.addOneSidedGrowth();
+                } else {
+                    membership.addGrowthDuringPartition();
+                }
+            }
             case OPT_OUTS -> membership.addOptOuts();
             case ERASED_FOUNDERS -> membership.addErasedFounders();
         }
@@ -247,7 +258,7 @@ public final class ScenarioGenerator {
     }
 
     private void addRandomMode() {
-        text.putEnum("mode", draft.selectValue(MisbehaviorMode.getCommonModes()));
+        text.putEnum("mode", draft.selectValue(hostileModes));
     }
 
     /** Returns the most faults that promise 1 covers, but at least one, which still tests the other promises. */

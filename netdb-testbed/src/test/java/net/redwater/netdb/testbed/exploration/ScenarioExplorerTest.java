@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.scenario.NetworkSettings;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
@@ -40,6 +43,16 @@ class ScenarioExplorerTest {
         }
 
         assertThat(patterns).containsExactly(FaultPattern.values());
+    }
+
+    @Test
+    void seedsAboveTenMillionDrawEveryHostileMode() {
+        String scenarios = LongStream.rangeClosed(10_000_001, 10_000_640)
+                .mapToObj(ScenarioGenerator::generateScenario)
+                .collect(Collectors.joining());
+
+        assertThat(MisbehaviorMode.values())
+                .allMatch(mode -> scenarios.contains("mode = \"" + mode.name().toLowerCase(Locale.ROOT) + "\""));
     }
 
     @Test
