@@ -6,8 +6,9 @@
 
 **Cause.** The standby reported its outdated list in place of the other host's record, so the registry still took it for the active host.
 
-**Fix.** That rejection also ends its active state. Until its next check, at most 80 s, a replaced standby still lists itself as `SAVED` and withdraws as the active host.
+**Fix.** That rejection also ends its active state. A standby learns of its replacement only at its next check, up to 80 s later, so its withdrawal also needs a lookup, and signs nothing above another host's live record.
+The service is unregistered by then, so the result is `UNAVAILABLE`, as for a retired key.
 
-**Test.** `ReplacedStandbyTest`.
+**Test.** `ReplacedStandbyTest`, and `HostingRegressionTest.activeStandbyWithdrawsOnlyItsOwnRecord`.
 
-**Cost.** None known.
+**Cost.** An active standby whose lookups fail withdraws nothing. `netdb withdraw` with the key still does.

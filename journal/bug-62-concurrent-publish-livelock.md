@@ -1,4 +1,4 @@
-# Bug 62: hosts superseded each other until their calls failed
+# Bug 62: hosts superseded each other until their calls failed (partly fixed)
 
 Found by the model tester "history".
 
@@ -25,5 +25,8 @@ None known.
 
 ## Failed attempts and limits
 
-A registration still signs again, since a primary that reports `SAVED` must not leave another host's record live until its next renewal. Several primaries of one
-service are unsupported, and can still fail each other's publishes; each retries after a random delay.
+A registration signs again once, which ends a standby's concurrent takeover, and then keeps its save like a single call. With three primaries of a public service and two crashed witnesses,
+8 of 48 simulated publishes failed before that rule, and none with it.
+
+It did not help private services. Their versions are ahead of the clock, so hosts that signed above the same record tied again each time, and no tie is a save. A further signature now skips 0 to 7 versions at random, which
+took the failures from 13 of 48 to 4. A wider range would let a renewal pass a change of readers. `CompetingPrimariesTest` has these cases, and `primariesOfAPrivateServiceSaveEveryPublish` is expected to fail.

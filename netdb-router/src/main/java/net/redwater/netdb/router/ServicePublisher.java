@@ -175,6 +175,15 @@ final class ServicePublisher {
         runAsOwner(acquireOwnership(), callback, owned -> owned.withdraw(new ResultListener(callback)::handleResult));
     }
 
+    /** Leaves the record of another host live. */
+    void withdrawOwnRecord(Consumer<PublishResult> callback) {
+        ownershipRetry.cancel();
+        runAsOwner(
+                acquireOwnership(),
+                callback,
+                owned -> owned.withdrawOwnRecord(new ResultListener(callback)::handleResult));
+    }
+
     void close() {
         closed = true;
         ownershipRetry.cancel();

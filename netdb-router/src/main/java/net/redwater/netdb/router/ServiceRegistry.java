@@ -137,7 +137,7 @@ public final class ServiceRegistry {
 
     /**
      * Erases a service's key from disk and withdraws its record. The result is empty if {@code address} is not registered. It is
-     * rejected on a standby that has not taken over.
+     * rejected on a standby that has not taken over, and a standby does not withdraw another host's live record.
      */
     public CompletableFuture<Optional<PublishResult>> unregister(ServiceAddress address) {
         return unregister(address, CallTimeout.DEFAULT);
@@ -233,11 +233,17 @@ public final class ServiceRegistry {
         PendingChange change = new PendingChange(gate.guardCall(result -> callback.accept(Optional.of(result))));
         store.delete(registration.row.service(), change.addWrite());
         // A rejection would say that the service is still registered.
-        registration.publisher.withdraw(result -> change.handleResult(
+        Consumer<PublishResult> resultCallback = result -> change.handleResult(
                 result instanceof Failure.Rejected rejection
                         ? new Failure.Unavailable("the service was unregistered, but its record cannot be withdrawn: "
                                 + rejection.message())
-                        : result));
+                        : result);
+        if (registration.row.role() == HostRole.STANDBY) {
+            // Another host may have replaced its record since its last check.
+            registration.publisher.withdrawOwnRecord(resultCallback);
+        } else {
+            registration.publisher.withdraw(resultCallback);
+        }
         registration.publisher.close();
     }
 

@@ -21,10 +21,12 @@ import net.redwater.netdb.router.HostingHistory.Arguments;
 import net.redwater.netdb.router.HostingHistory.Call;
 import net.redwater.netdb.router.HostingHistory.Kind;
 import net.redwater.netdb.router.SimulatedServiceHost.RequestFault;
+import net.redwater.netdb.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shortest histories of the bugs that {@link HostingModelTest} has found. */
 class HostingRegressionTest {
@@ -52,6 +54,36 @@ class HostingRegressionTest {
         cluster.network.advanceTime(20_000);
 
         assertUnregisteredWithoutWithdrawal(RejectionReason.DELEGATION_EXPIRED);
+    }
+
+    @ParameterizedTest(name = "a primary has replaced its record: {0}")
+    @ValueSource(booleans = {true, false})
+    void activeStandbyWithdrawsOnlyItsOwnRecord(boolean isReplaced) {
+        assertSaved(host.submitCall(Kind.REGISTER, new Arguments(MASTER_KEY, ALL_READERS, false, true, 0, NEVER)));
+        if (isReplaced) {
+            assertSaved(otherHost.submitCall(Kind.REGISTER, createArguments(MASTER_KEY)));
+        }
+
+        PublishResult result = awaitResult(host.submitCall(Kind.WITHDRAW_REGISTRATION, createArguments(MASTER_KEY)));
+        cluster.startLookup(0, true);
+        cluster.network.advanceTime(CALL_TIMEOUT_MILLIS);
+
+        assertThat(cluster.history.lookups.get(0).result())
+                .isInstanceOf(isReplaced ? OperationResult.Found.class : OperationResult.NotFound.class);
+        assertThat(result).isInstanceOf(isReplaced ? Failure.Unavailable.class : PublishResult.Saved.class);
+        assertThat(host.findRegisteredCall()).isNull();
+    }
+
+    @Test
+    @KnownIssue(bug = "285", failure = "result of the first key's call")
+    void singlePublishesWithTwoKeysOnOneRouterAreBothSaved() {
+        cluster.delegateKey(Duration.ofDays(1));
+
+        Call first = host.submitCall(Kind.PUBLISH_ONCE, createArguments(MASTER_KEY));
+        Call second = host.submitCall(Kind.PUBLISH_ONCE, createArguments(1));
+
+        assertThat(awaitResult(first)).as("result of the first key's call").isInstanceOf(PublishResult.Saved.class);
+        assertSaved(second);
     }
 
     @Test
@@ -110,8 +142,12 @@ class HostingRegressionTest {
             host.requestFaults.put(RequestType.STORE, RequestFault.DELAY_REQUEST);
             Call wider = host.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 3, false, false, 0, NEVER));
             Call narrower = otherHost.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 1, false, false, 0, NEVER));
-            assertSaved(narrower);
+            // The narrower call's second version would end the tie.
+            cluster.network.runUntil(() -> findStamp(narrower).isPresent(), CALL_TIMEOUT_MILLIS);
+            otherHost.requestFaults.put(RequestType.STORE, RequestFault.DROP_REQUEST);
             PublishResult result = awaitResult(wider);
+            otherHost.requestFaults.clear();
+            awaitResult(narrower);
 
             Optional<VersionStamp> tiedStamp = findStamp(wider)
                     .filter(stamp ->

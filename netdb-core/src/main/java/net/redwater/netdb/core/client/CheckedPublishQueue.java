@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ final class CheckedPublishQueue {
     private static final long MAX_OPTIONAL_CHECK_MILLIS = 3000;
 
     private static final int LIFETIME_PER_OPTIONAL_CHECK = 33;
+
+    /** The time that a store takes beyond its tunnel's round trip. */
+    private static final long FAN_OUT_MILLIS = 1500;
 
     private final ClientContext context;
     private final RecordProbe probe;
@@ -54,13 +58,30 @@ final class CheckedPublishQueue {
                 }));
         long lifetimeMillis = context.network().parameters().serviceLifetimeMillis();
         long renewalCheckMillis = Math.min(MAX_OPTIONAL_CHECK_MILLIS, lifetimeMillis / LIFETIME_PER_OPTIONAL_CHECK);
-        call.checkTimer =
-                context.schedule(publish.isWithdrawal() ? MAX_OPTIONAL_CHECK_MILLIS : renewalCheckMillis, () -> {
-                    if (publish.mayStopWaitingForLookup()) {
-                        call.setStarter(() -> starter.accept(null));
-                    }
-                });
+        Runnable stopWaiting = () -> {
+            if (publish.mayStopWaitingForLookup()) {
+                call.setStarter(() -> starter.accept(null));
+            }
+        };
+        call.checkTimer = publish.isWithdrawal()
+                ? context.schedule(
+                        MAX_OPTIONAL_CHECK_MILLIS,
+                        () -> call.checkTimer = context.schedule(computeSlowPathWaitMillis(publish), stopWaiting))
+                : context.schedule(renewalCheckMillis, stopWaiting);
         return call;
+    }
+
+    /**
+     * A withdrawal without a lookup confirms no client, so it waits for the two round trips that a lookup through a new tunnel can take,
+     * as far as that leaves time for its store.
+     */
+    private long computeSlowPathWaitMillis(Publish withdrawal) {
+        long roundTripMillis = context.admission().getPathDelayMillis()
+                + context.tunnels().getAllTunnels().stream()
+                        .mapToLong(Tunnel::getRoundTripMillis)
+                        .min()
+                        .orElse(0);
+        return Math.min(2 * roundTripMillis, withdrawal.getRemainingMillis() - roundTripMillis - FAN_OUT_MILLIS);
     }
 
     /** Fails the waiting publishes, which could otherwise supersede a later publisher's record, and starts the withdrawals. */

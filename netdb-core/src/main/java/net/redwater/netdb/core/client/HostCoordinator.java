@@ -36,6 +36,9 @@ final class HostCoordinator implements PublicationListener {
     private static final OperationResult READERS_WIDENED =
             new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
 
+    private static final OperationResult KEY_RETIRED =
+            new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
+
     /** Publishes a record once, subject to {@link #isReadRequired} and {@link #admitPublish}. */
     interface PublishAction {
         void publishRecord(ServiceRecord record, ReaderPolicy policy, Consumer<OperationResult> callback);
@@ -90,8 +93,12 @@ final class HostCoordinator implements PublicationListener {
 
     private boolean isWideningInherited;
 
+    /** Whether that call has no result yet. Until then it widens the readers of any record. */
+    private boolean isWideningCallPending = true;
+
     private boolean blockedByRestriction;
     private boolean stopped;
+    private boolean stoppedByRetirement;
 
     /** Whether the listener has had a result, or has been told that the standby waits. */
     private boolean hasReported;
@@ -138,6 +145,9 @@ final class HostCoordinator implements PublicationListener {
         if (previous != null) {
             if (policy != ReaderPolicy.WIDEN && !record.hasReaderOutside(previous.record)) {
                 previous.findPendingWidening().ifPresent(this::continueWidening);
+            }
+            if (isWideningInherited) {
+                isWideningCallPending = previous.isWideningCallPending && previous.wideningMillis == wideningMillis;
             }
             replaceCoordinator(previous);
             takeoverMillis = previous.takeoverMillis;
@@ -200,6 +210,7 @@ final class HostCoordinator implements PublicationListener {
         policy = ReaderPolicy.WIDEN;
         wideningMillis = callWallMillis;
         isWideningInherited = true;
+        isWideningCallPending = false;
     }
 
     /** Returns the wall time of the call whose permission to widen the readers has not ended. */
@@ -218,6 +229,9 @@ final class HostCoordinator implements PublicationListener {
             return;
         }
         recordReport();
+        if (policy == ReaderPolicy.WIDEN && latestCoordinator.get().wideningMillis == wideningMillis) {
+            latestCoordinator.get().isWideningCallPending = false;
+        }
         if (result.getServedRecord() != null) {
             // As for overlapping publishes, the save of a later record ends the earlier calls.
             Queue<HostCoordinator> replaced = latestCoordinator.get().predecessors;
@@ -233,9 +247,8 @@ final class HostCoordinator implements PublicationListener {
             policy = ReaderPolicy.KEEP_RESTRICTION;
             blockedByRestriction = false;
         }
-        if (!stopped
-                && result instanceof OperationResult.Rejected rejected
-                && rejected.reason() == RejectionReason.DELEGATION_SUPERSEDED) {
+        if (!stopped && result.equals(KEY_RETIRED)) {
+            stoppedByRetirement = true;
             // Otherwise the retired key would return whenever the newer delegation's record lapses.
             stop();
             republisher.stop();
@@ -249,6 +262,10 @@ final class HostCoordinator implements PublicationListener {
             }
         }
         listener.handleResult(result);
+        if (latestCoordinator.get().stoppedByRetirement && !result.equals(KEY_RETIRED)) {
+            // The late result of an earlier call would otherwise stay the host's status for good.
+            latestCoordinator.get().listener.handleResult(KEY_RETIRED);
+        }
         SignedRecord saved = result.getServedRecord();
         Delegation delegation = saved == null ? null : saved.getHeader().delegation();
         if (saved != null
@@ -282,10 +299,10 @@ final class HostCoordinator implements PublicationListener {
     private void handleVersion(RecordProbe.Version version) {
         backoff.reset();
         if (signer.findVersionRejection(version.stamp().version()) == RejectionReason.DELEGATION_SUPERSEDED) {
-            handleResult(new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
+            handleResult(KEY_RETIRED);
             return;
         }
-        boolean superseded = isOtherHostsVersion(version);
+        boolean superseded = history.isOtherHostsStamp(version.stamp(), signer);
         takeoverMillis = superseded ? computeTakeoverMillis(version) : Long.MAX_VALUE;
         boolean waiting = superseded && getWallTimeMillis() < takeoverMillis;
         if (waiting && !stopped) {
@@ -313,24 +330,18 @@ final class HostCoordinator implements PublicationListener {
         SignedRecord shownRecord = version.record();
         boolean areReadersKnown = nowMillis < readersKnownUntilMillis
                 || !readers.isRestricted()
-                // An empty withdrawal says nothing about the readers.
-                || (shownRecord != null
-                        && shownRecord.getBody().length > 0
-                        && context.network().parameters().isRetained(shownRecord.getHeader(), nowMillis));
+                // After a lapse, the replicas show the last record as a retirement. An empty withdrawal names no
+                // readers.
+                || (shownRecord != null && shownRecord.getBody().length > 0);
         if (areReadersKnown) {
             readersKnownUntilMillis = nowMillis + lifetimeMillis;
         }
         return areReadersKnown || policy == ReaderPolicy.WIDEN;
     }
 
-    /** A version that this host has signed but not saved may be higher, and must not hide the other host. */
-    private boolean isOtherHostsVersion(RecordProbe.Version version) {
-        return !signer.isBelowRange(version.stamp().version()) && !history.isOwnStamp(version.stamp());
-    }
-
     private long computeTakeoverMillis(RecordProbe.Version version) {
-        long marginMillis = Math.min((long) (lifetimeMillis * takeoverFraction), version.lifetimeMillis() / 2);
-        return version.lapseAtMillis() - Math.max(MIN_TAKEOVER_MILLIS, marginMillis);
+        long marginMillis = Math.max(MIN_TAKEOVER_MILLIS, (long) (lifetimeMillis * takeoverFraction));
+        return version.lapseAtMillis() - Math.min(marginMillis, version.lifetimeMillis() / 2);
     }
 
     /** From the takeover time on, the retries of a publish report the failure, and sign as soon as a lookup permits it. */
@@ -342,18 +353,18 @@ final class HostCoordinator implements PublicationListener {
         scheduleCheck(Math.min(backoff.generateDelayMillis(), takeoverMillis - getWallTimeMillis()));
     }
 
-    /** Returns whether another host has excluded one of the readers since the call that permitted the widening has ended. */
+    /** Returns whether another host has excluded one of the readers since the start of the call that permitted the widening, which has ended. */
     private boolean isWideningRevokedBy(RecordProbe.Version version) {
         SignedRecord shownRecord = version.record();
-        return policy == ReaderPolicy.WIDEN
+        return isRetryingWidening()
                 && shownRecord != null
                 && !history.isOwnStamp(version.stamp())
-                && signer.isDatedAfter(shownRecord, getWideningCallEndMillis())
+                && signer.isDatedAfter(shownRecord, wideningMillis)
                 && readers.isRecordWidenedBy(shownRecord, record.authorizedClients());
     }
 
-    private long getWideningCallEndMillis() {
-        return wideningMillis + OperationGuard.CALL_TIMEOUT_MILLIS;
+    private boolean isRetryingWidening() {
+        return policy == ReaderPolicy.WIDEN && !isWideningCallPending;
     }
 
     /**
@@ -361,8 +372,7 @@ final class HostCoordinator implements PublicationListener {
      * widening that is retried after its call.
      */
     boolean isReadRequired() {
-        return role == HostRole.STANDBY
-                || (policy == ReaderPolicy.WIDEN && getWallTimeMillis() > getWideningCallEndMillis());
+        return role == HostRole.STANDBY || isRetryingWidening();
     }
 
     /** Returns whether a publish may supersede {@code version}. If a standby's may not, that counts as one of its checks. */
@@ -378,7 +388,8 @@ final class HostCoordinator implements PublicationListener {
             return true;
         }
         if (confirmReaders(version)
-                && (!isOtherHostsVersion(version) || getWallTimeMillis() >= computeTakeoverMillis(version))) {
+                && (!history.isOtherHostsStamp(version.stamp(), signer)
+                        || getWallTimeMillis() >= computeTakeoverMillis(version))) {
             return true;
         }
         if (!stopped) {

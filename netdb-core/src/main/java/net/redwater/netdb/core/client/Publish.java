@@ -111,6 +111,10 @@ final class Publish implements PublishOperation.Draft {
     /** Whether the call may remove readers, and does not know yet which version its margin must start from. */
     private boolean marginPending;
 
+    /** Whether another host may have signed another change of readers with the version of this call's last record. */
+    private boolean tieBreakerPending;
+
+    private boolean hasSignedAboveOtherRecord;
     private long signedVersion;
     private boolean signingStopped;
     private boolean finished;
@@ -173,6 +177,10 @@ final class Publish implements PublishOperation.Draft {
     }
 
     boolean isHosted() {
+        return body != null && hasRoleCheck();
+    }
+
+    private boolean hasRoleCheck() {
         return !roleCheck.equals(RoleCheck.NONE);
     }
 
@@ -186,16 +194,19 @@ final class Publish implements PublishOperation.Draft {
         }
         OperationResult failure = reason == null ? findSigningFailure() : new OperationResult.Rejected(reason);
         return failure == null
-                        && isHosted()
+                        && hasRoleCheck()
                         && !roleCheck.admitPublish(getHost().probe().describeRecord(newerRecord))
                 ? CANCELLED
                 : failure;
     }
 
-    /** A withdrawal, a removal of readers and a host's role must not be overridden by a concurrent call that did not know of them. */
+    /**
+     * A withdrawal and a removal of readers must not be overridden by a concurrent call that did not know of them. A hosted record is
+     * signed again once, which ends a standby's takeover. Only another primary continues after that.
+     */
     @Override
     public boolean mayYieldToLaterRecord(SignedRecord laterRecord) {
-        if (!checked || isHosted()) {
+        if (!checked || (isHosted() && !hasSignedAboveOtherRecord)) {
             return false;
         }
         if (body == null) {
@@ -224,15 +235,29 @@ final class Publish implements PublishOperation.Draft {
 
     @Override
     public SignedRecord signRecord() {
+        hasSignedAboveOtherRecord = operation != null;
+        if (checked && hasSignedAboveOtherRecord) {
+            signer.skipRandomVersions();
+        }
         if (body != null) {
             // Without a lookup, a widening must still replace the restriction that floodfills may keep as a retirement.
             boolean changesReaders = mayRemoveReaders() || (lookupFailed && policy == ReaderPolicy.WIDEN);
+            tieBreakerPending = changesReaders && !lookupFailed && signer.hasObservedLiveRecord();
             return recordSignature(signer.signRecord(encodedBody, changesReaders));
         }
         if (host != null) {
             encodedBody = host.readers().encodeWithdrawal(context.environment(), lookupFailed);
         }
         return recordSignature(signer.signWithdrawal(encodedBody, arrivalMillis));
+    }
+
+    @Override
+    public @Nullable SignedRecord signTieBreaker() {
+        if (!tieBreakerPending || findSigningFailure() != null || signer.findVersionRejection(signedVersion) != null) {
+            return null;
+        }
+        tieBreakerPending = false;
+        return recordSignature(signer.signTieBreaker(encodedBody));
     }
 
     @Override
@@ -375,7 +400,7 @@ final class Publish implements PublishOperation.Draft {
         operation.start();
     }
 
-    private long getRemainingMillis() {
+    long getRemainingMillis() {
         return callMillis
                 + AttemptScheduler.OPERATION_TIMEOUT_MILLIS
                 - context.environment().clock().getRunningMillis();

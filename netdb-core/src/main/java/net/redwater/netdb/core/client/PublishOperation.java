@@ -31,6 +31,10 @@ final class PublishOperation implements StoreOperation.Listener {
         /** Signs it above the record that was last passed to {@link #findConflict}. */
         SignedRecord signRecord();
 
+        /** Signs the version that must follow its saved one before the publish counts as saved, or returns null if none must. */
+        @Nullable
+        SignedRecord signTieBreaker();
+
         /** Signs it again with an earlier date than that of {@code record}, or returns null if that is impossible. */
         @Nullable
         SignedRecord redateRecord(SignedRecord record);
@@ -73,7 +77,8 @@ final class PublishOperation implements StoreOperation.Listener {
         List<StoreOperation> previousStores = stores;
         results.clear();
         CryptoSuite crypto = context.environment().crypto();
-        List<RoutingKey> routingKeys = context.network().getRoutingKeys(crypto, record);
+        List<RoutingKey> routingKeys =
+                context.network().getRoutingKeys(crypto, record, signer.computePlacementEndMillis(record));
         stores = routingKeys.stream()
                 .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, this))
                 .toList();
@@ -156,12 +161,22 @@ final class PublishOperation implements StoreOperation.Listener {
 
     @Override
     public boolean handleFutureDate() {
-        SignedRecord redatedRecord = draft.redateRecord(record);
-        if (redatedRecord != null) {
-            record = redatedRecord;
+        return replaceRecord(draft.redateRecord(record));
+    }
+
+    @Override
+    public boolean handleSave() {
+        return isLatestPublish()
+                && stores.stream().allMatch(StoreOperation::hasSave)
+                && replaceRecord(draft.signTieBreaker());
+    }
+
+    private boolean replaceRecord(@Nullable SignedRecord nextRecord) {
+        if (nextRecord != null) {
+            record = nextRecord;
             start();
         }
-        return redatedRecord != null;
+        return nextRecord != null;
     }
 
     /** The publish's result is the weakest among those of its stores, and among equals that with the lowest version. */

@@ -27,6 +27,10 @@ public final class Publisher {
     private static final long INITIAL_ATTEMPT_INTERVAL_MILLIS = 400;
     private static final long MAX_ATTEMPT_INTERVAL_MILLIS = 6400;
 
+    private static final OperationResult OTHER_HOST_LIVE = new OperationResult.Unavailable(
+            "this standby has stopped hosting, but the live record cannot be withdrawn here, because another host has published it;"
+                    + " to end the service, withdraw it on that host");
+
     private final ClientContext context;
     private final RecordSigner signer;
     private final OperationTracker operations;
@@ -178,6 +182,29 @@ public final class Publisher {
 
     /** Stops republishing, and supersedes the record with a version that lookups report as not found. */
     public void withdraw(Consumer<OperationResult> callback) {
+        withdraw(Publish.RoleCheck.NONE, callback);
+    }
+
+    /** Like {@link #withdraw} for a standby, which signs nothing unless a lookup shows that no other host's record is live. */
+    public void withdrawOwnRecord(Consumer<OperationResult> callback) {
+        SigningHistory history = Objects.requireNonNull(host).history();
+        withdraw(
+                new Publish.RoleCheck() {
+                    @Override
+                    public boolean isReadRequired() {
+                        return true;
+                    }
+
+                    @Override
+                    public boolean admitPublish(RecordProbe.Version version) {
+                        return !history.isOtherHostsStamp(version.stamp(), signer)
+                                || context.environment().clock().getWallTimeMillis() >= version.lapseAtMillis();
+                    }
+                },
+                result -> callback.accept(result.equals(Publish.CANCELLED) ? OTHER_HOST_LIVE : result));
+    }
+
+    private void withdraw(Publish.RoleCheck roleCheck, Consumer<OperationResult> callback) {
         stopCoordinator();
         republisher.stop();
         backoff.reset();
@@ -195,7 +222,7 @@ public final class Publisher {
                     : 0;
             context.schedule(Math.max(0, delayMillis), () -> callback.accept(result));
         };
-        enqueueCall(null, ReaderPolicy.WIDEN, Publish.RoleCheck.NONE, delayedCallback);
+        enqueueCall(null, ReaderPolicy.WIDEN, roleCheck, delayedCallback);
     }
 
     /** Returns whether the hosted record is not published because it would widen the service's readers. */

@@ -23,8 +23,13 @@ final class RecordSigner {
     /** A service's clock offset is below this fraction of the tolerated skew: 2 s by default. */
     private static final int SKEW_PER_OFFSET = 30;
 
-    /** The versions that a host may sign after its last knowledge of the service's record. A change of readers skips as many. */
+    /** The versions that a host may sign after its last knowledge of the service's record. */
     private static final int MAX_CONDITIONAL_VERSION_COUNT = 32;
+
+    private static final int READER_CHANGE_STEP = MAX_CONDITIONAL_VERSION_COUNT + 1;
+
+    /** Far below {@link #READER_CHANGE_STEP}, so that no renewal passes a change of readers. */
+    private static final int TIE_SKIP_BOUND = 8;
 
     private final Environment environment;
     private final NetworkParameters parameters;
@@ -55,6 +60,9 @@ final class RecordSigner {
 
     /** The expiry of the newest record that the replicas have shown or saved. */
     private long observedExpiryMillis;
+
+    /** The lifetime of that record, which exceeds the network's after that has been shortened. */
+    private long observedLifetimeMillis;
 
     RecordSigner(Environment environment, NetworkParameters parameters, Identity owner, VersionMemory versionMemory) {
         this.environment = environment;
@@ -89,6 +97,7 @@ final class RecordSigner {
         }
         if (record.getHeader().version() >= knownVersion) {
             observedExpiryMillis = record.getHeader().expiresAtMillis();
+            observedLifetimeMillis = record.getHeader().getLifetimeMillis();
         }
         knownVersion = Math.max(knownVersion, record.getHeader().version());
         conditionalBaseVersion = record.getHeader().version();
@@ -123,18 +132,48 @@ final class RecordSigner {
      */
     SignedRecord signRecord(byte[] body, boolean changesReaders) {
         long nowMillis = getPublishTimeMillis();
-        long version = changesReaders
-                ? Math.max(getPreviousVersion(), getClockVersion(nowMillis + getMarginMillis(), true))
-                        + MAX_CONDITIONAL_VERSION_COUNT
-                        + 1
-                : Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis));
+        if (!changesReaders) {
+            return signKnownVersion(body, Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis)));
+        }
+        // Hosts that change the same live record get the same version, of which the replicas save at most one (R1).
+        long marginVersion = getClockVersion(Math.max(nowMillis, observedExpiryMillis) + getMarginMillis(), true);
+        return signKnownVersion(body, Math.max(getPreviousVersion(), marginVersion) + 2 * READER_CHANGE_STEP);
+    }
+
+    /**
+     * Signs {@code body} again after the save of a change of readers. The version exceeds a refused change that ties with the saved
+     * one, and its renewals. It stays below a change that follows either of the two.
+     */
+    SignedRecord signTieBreaker(byte[] body) {
+        return signKnownVersion(body, getPreviousVersion() + READER_CHANGE_STEP);
+    }
+
+    /** While versions are ahead of the clock, hosts that sign above the same record would otherwise tie each time. */
+    void skipRandomVersions() {
+        highestVersion = getPreviousVersion() + environment.random().nextInt(TIE_SKIP_BOUND);
+    }
+
+    /** Returns the wall time through whose epoch {@code record} must be stored, so that no epoch keeps its predecessor (R3). */
+    long computePlacementEndMillis(SignedRecord record) {
+        RecordHeader header = record.getHeader();
+        return Math.max(
+                header.publishTimeMillis() + parameters.getLifetimeMillis(header.type()),
+                Math.min(observedExpiryMillis, header.publishTimeMillis() + observedLifetimeMillis));
+    }
+
+    /** Returns whether the newest record that the replicas have shown or saved is unexpired. */
+    boolean hasObservedLiveRecord() {
+        return getPublishTimeMillis() < observedExpiryMillis;
+    }
+
+    private SignedRecord signKnownVersion(byte[] body, long version) {
         knownVersion = Math.min(version, maxVersion);
-        return signVersion(body, knownVersion, choosePublishTimeMillis(nowMillis));
+        return signVersion(body, knownVersion, choosePublishTimeMillis(getPublishTimeMillis()));
     }
 
     /**
      * A renewal whose lookup misses a save is signed at most two timeouts after that record, by another clock. The lifetime bounds
-     * the margin, so that the clock has passed a version when the network deletes it.
+     * the margin.
      */
     long getMarginMillis() {
         return Math.min(

@@ -42,6 +42,11 @@ final class SigningHistory {
         return ownStamps.contains(stamp);
     }
 
+    /** An older delegation does not count. A version that this host has signed but not saved may be higher, and must not hide the other host. */
+    boolean isOtherHostsStamp(VersionStamp stamp, RecordSigner signer) {
+        return !signer.isBelowRange(stamp.version()) && !isOwnStamp(stamp);
+    }
+
     /** Returns whether this publisher has signed {@code stamp}, and saved a later version. */
     boolean isReplacedOwnStamp(VersionStamp stamp) {
         return isOwnStamp(stamp) && stamp.version() < savedVersion;

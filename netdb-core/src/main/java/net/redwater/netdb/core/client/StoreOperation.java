@@ -54,6 +54,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
         /** Reports that lookups under the routing key of {@code store} now find its record, or a later one of the publisher. */
         void handleQuorum(StoreOperation store);
 
+        /** Reports that this store has a save, which it may still try to confirm. Returns whether that has ended this store. */
+        boolean handleSave();
+
         void handleResult(OperationResult result);
     }
 
@@ -130,6 +133,10 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     long getVersion() {
         return record.getHeader().version();
+    }
+
+    boolean hasSave() {
+        return strength.compareTo(WriteTally.Strength.SAVE) >= 0;
     }
 
     boolean hasClosestSave() {
@@ -239,6 +246,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
         recordQuorum(tally.getStrength(), record);
         // Their deadlines may come while this store waits for another tunnel.
         pendingStores.forEachPredecessor(this, store -> store.recordQuorum(strength, storedRecord));
+        if (hasSave() && listener.handleSave()) {
+            return true;
+        }
         // Weaker quorums wait for more tunnels, so that no hostile last relay can choose the replicas (R6).
         boolean sufficient = switch (strength) {
             case CONFIRMED_SAVE -> true;

@@ -65,22 +65,16 @@ final class SettingsHistory {
         return type == RecordType.SERVICE ? maxServiceLifetimeMillis : maxRouterLifetimeMillis;
     }
 
-    /** Returns the current lifetime, or the longer one under which {@code header} was signed. */
-    private long getLifetimeMillis(RecordHeader header) {
-        return Math.max(
-                parameters.getLifetimeMillis(header.type()),
-                Math.min(header.getLifetimeMillis(), getMaxLifetimeMillis(header.type())));
-    }
-
+    /** A record of a shortened lifetime must outlast the versions of the former lifetime that it supersedes (R2). */
     long getRetentionMillis(RecordHeader header) {
-        return getLifetimeMillis(header) + 2 * parameters.maxClockSkewMillis();
+        return getMaxLifetimeMillis(header.type()) + 2 * parameters.maxClockSkewMillis();
     }
 
-    /** Returns the current routing keys of {@code record} for that lifetime. */
+    /** Returns the current routing keys of {@code record} for the longest lifetime. */
     List<RoutingKey> getRoutingKeys(SignedRecord record) {
         RecordHeader header = record.getHeader();
         return network.getRoutingKeys(
-                environment.crypto(), record, header.publishTimeMillis() + getLifetimeMillis(header));
+                environment.crypto(), record, header.publishTimeMillis() + getMaxLifetimeMillis(header.type()));
     }
 
     long getMaxRetentionMillis() {

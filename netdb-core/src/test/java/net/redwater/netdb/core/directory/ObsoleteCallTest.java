@@ -39,6 +39,22 @@ class ObsoleteCallTest extends HostingTestBase {
     }
 
     @Test
+    void lateFailureOfAnEarlierUpdateDoesNotHideTheRetirement() {
+        Host retiredHost = new Host(delegateKey());
+        retiredHost.dropRequests(RequestType.STORE);
+        retiredHost.hostService(createBody(1), HostRole.PRIMARY);
+        assertSaved(new Host(delegateKey()).publishOnce(createBody(99)));
+
+        retiredHost.hostService(createBody(2), HostRole.PRIMARY);
+        fixture.advanceTime(60_000);
+
+        assertThat(retiredHost.results)
+                .hasAtLeastOneElementOfType(OperationResult.Unavailable.class)
+                .last()
+                .isEqualTo(RETIRED);
+    }
+
+    @Test
     void closedPublicationOfTheMasterKeyDoesNotUndoTheUpdateOfADelegatedKey() {
         owner.dropRequests(RequestType.STORE);
         owner.hostService(createBody(1), HostRole.PRIMARY);

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,30 @@ class PendingWideningTest extends HostingTestBase {
         assertThat(findTunnelIdAs(0)).isEqualTo(99);
         assertThat(host.publisher.isBlockedByRestriction()).isTrue();
         assertThat(host.publisher.findPendingWidening()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void removalDuringTheFailedCallEndsThePermission(boolean restarts) {
+        assertSaved(otherHost.publishOnce(createRestrictedBody(98, 0, 2), ReaderPolicy.WIDEN));
+        host.dropAllRequests();
+        ServiceRecord widened = createRestrictedBody(2, 0, 1, 2);
+        host.publisher.hostService(widened, HostRole.PRIMARY, ReaderPolicy.WIDEN, host);
+        fixture.advanceTime(2000);
+        assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0)));
+        if (restarts) {
+            OptionalLong pendingWidening = host.publisher.findPendingWidening();
+            host.restartRouter();
+            host.publisher.hostService(widened, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, pendingWidening, host);
+        } else {
+            fixture.advanceTime(8000);
+        }
+
+        host.deliverAllRequests();
+        fixture.advanceTime(60_000);
+
+        assertThat(findTunnelIdAs(2)).as("tunnel that the removed client finds").isEqualTo(NO_TUNNEL);
+        assertThat(host.publisher.isBlockedByRestriction()).isTrue();
     }
 
     private void failWidening() {

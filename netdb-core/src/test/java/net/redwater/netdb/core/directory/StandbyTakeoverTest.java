@@ -12,6 +12,7 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,36 @@ class StandbyTakeoverTest extends HostingTestBase {
         assertThat(findTunnelId()).isEqualTo(1);
         fixture.advanceTime(8000);
         assertThat(findTunnelId()).isEqualTo(99);
+    }
+
+    @ParameterizedTest(name = "entry point lifetime: {0} ms")
+    @ValueSource(longs = {3000, 4000, 10_000, 40_000})
+    void standbyDoesNotDisplaceAPrimaryWithShortLivedEntryPoints(long lifetimeMillis) {
+        // Cancels the service's clock offset, which extends the life of its entry points by up to 2 s.
+        SignedRecord first = primary.publishOnce(createBody(1)).getServedRecord();
+        standby.router.host.setClockOffsetMillis(first.getHeader().publishTimeMillis() - fixture.getWallMillis());
+        EntryPoint entryPoint = new EntryPoint(new RecordKey(1, 2, 3, 4), 1, EntryPoint.RECORD_EXPIRY, lifetimeMillis);
+        primary.hostService(new ServiceRecord(List.of(entryPoint), Map.of()), HostRole.PRIMARY);
+        standby.hostService(createBody(99), HostRole.STANDBY);
+
+        fixture.advanceTime(200_000);
+
+        assertThat(standby.results).as("publishes of the standby").isEmpty();
+        primary.router.host.crashProcess();
+        fixture.advanceTime(lifetimeMillis + 2000);
+        assertThat(findTunnelId()).isEqualTo(99);
+    }
+
+    @Test
+    void activeStandbyWithAFullDiskYieldsToItsPrimaryForGood() {
+        standby.hostService(createBody(99), HostRole.STANDBY);
+        standby.router.host.getStorage().setFailing(true);
+        primary.hostService(createBody(1), HostRole.PRIMARY);
+
+        for (int count = 0; count < 100; count++) {
+            fixture.advanceTime(LIFETIME_MILLIS / 20);
+            assertThat(findTunnelId()).isEqualTo(1);
+        }
     }
 
     private void publishShortLivedRecord(long lifetimeMillis) {

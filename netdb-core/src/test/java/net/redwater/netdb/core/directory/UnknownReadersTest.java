@@ -64,10 +64,23 @@ class UnknownReadersTest extends HostingTestBase {
         assertThat(findTunnelIdAs(0)).isEqualTo(99);
     }
 
+    @ParameterizedTest(name = "the standby has signed the last record: {0}")
+    @ValueSource(booleans = {true, false})
+    void standbyThatStartsAfterALapsePublishesTheLastList(boolean hasSignedLast) {
+        assertSaved(otherHost.publishOnce(createRestrictedBody(98, 0)));
+        assertSaved((hasSignedLast ? otherHost : host).publishOnce(createRestrictedBody(1, 0)));
+        endService(false);
+
+        otherHost.restartRouter();
+        otherHost.hostService(createRestrictedBody(99, 0), HostRole.STANDBY);
+
+        assertThat(findTunnelIdAs(0)).isEqualTo(99);
+    }
+
     @Test
     void blockedStandbyResumesWhenARecordConfirmsItsList() {
         assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0)));
-        endService(false);
+        loseLastRecord();
         otherHost.hostService(createRestrictedBody(99, 0), HostRole.STANDBY);
         assertThat(otherHost.results).containsExactly(WIDENED);
 
@@ -182,7 +195,6 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "38", failure = EXCLUDED_CLIENT)
     void concurrentRemovalOfAnotherClientDoesNotUndoARemoval() {
         assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0, 1, 2)));
 

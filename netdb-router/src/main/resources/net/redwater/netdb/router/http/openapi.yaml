@@ -121,7 +121,7 @@ paths:
     delete:
       operationId: withdrawService
       summary: Unregister a service and publish its withdrawal. Once that is saved, lookups return NOT_FOUND.
-      description: On a standby that has not taken over, the withdrawal is REJECTED and changes nothing. With an expired or retired key, the service is unregistered and the result is UNAVAILABLE.
+      description: On a standby that has not taken over, the withdrawal is REJECTED and changes nothing. With an expired or retired key, or if a standby's lookup fails or finds another host's live record, the service is unregistered and the result is UNAVAILABLE.
       parameters:
         - { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
         - name: withdraw

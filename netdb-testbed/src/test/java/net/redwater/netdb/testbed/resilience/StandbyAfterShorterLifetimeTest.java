@@ -23,7 +23,7 @@ class StandbyAfterShorterLifetimeTest {
         SimulatedRouter primary = network.getRouter(4);
         ServiceIdentity service = network.createService();
         assertSaved(primary, service, network.createRecord());
-        NetworkDefinition definition = shortenLifetime(network.getDefinition());
+        NetworkDefinition definition = shortenLifetime(network.getDefinition(), SHORTER_LIFETIME_MILLIS);
         network.getRouters().forEach(router -> router.start(definition));
         network.runUntilHealthy();
 
@@ -35,13 +35,13 @@ class StandbyAfterShorterLifetimeTest {
                 .isInstanceOf(OperationResult.Found.class);
     }
 
-    private static NetworkDefinition shortenLifetime(NetworkDefinition previous) {
+    static NetworkDefinition shortenLifetime(NetworkDefinition previous, long lifetimeMillis) {
         NetworkParameters parameters = previous.parameters();
         return new NetworkDefinition(
                 new NetworkParameters(
                         parameters.networkId(),
                         parameters.probationMillis(),
-                        SHORTER_LIFETIME_MILLIS,
+                        lifetimeMillis,
                         parameters.routerLifetimeMillis(),
                         parameters.maxClockSkewMillis(),
                         parameters.addressPrefixRules()),

@@ -1,0 +1,115 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two hosts change the list of the clients 0, 1 and 2 at once. The first host removes client 1, and the second keeps it. */
+class ConcurrentRemovalTest extends HostingTestBase {
+    private static final String REMOVED_CLIENT = "tunnel that the removed client finds";
+
+    private Host firstHost;
+    private Host secondHost;
+
+    @ParameterizedTest(name = "validity of the key: {0} h, policy: {1}")
+    @CsvSource({"0, KEEP_RESTRICTION", "24, KEEP_RESTRICTION", "8760, KEEP_RESTRICTION", "0, WIDEN"})
+    void savedRemovalOutlastsTheRemovalOfAnotherClient(long validityHours, ReaderPolicy policy) {
+        createHosts(
+                validityHours == 0
+                        ? master
+                        : fixture.records.delegate(fixture.getWallMillis(), validityHours * 3_600_000));
+        Set<OperationResult.Status> secondStatuses = new HashSet<>();
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
+            publishFullList();
+            firstHost.publisher.publishService(createRestrictedBody(2, 0, 2), policy, firstHost.results::add);
+            fixture.advanceTime(delayMillis);
+            secondHost.startPublish(createRestrictedBody(99, 0, 1));
+            fixture.advanceTime(10_000);
+
+            assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+            assertSaved(firstHost.results.get(0));
+            secondStatuses.add(secondHost.results.get(0).getStatus());
+        }
+        assertThat(secondStatuses)
+                .as("results of the second host, whose record has the higher hash in some ties")
+                .containsExactlyInAnyOrder(OperationResult.Status.REJECTED, OperationResult.Status.UNAVAILABLE);
+    }
+
+    @ParameterizedTest(name = "the shorter list is first: {0}")
+    @ValueSource(booleans = {true, false})
+    void shorterListPrevails(boolean isShorterListFirst) {
+        createHosts(master);
+        List<ServiceRecord> records = List.of(createRestrictedBody(2, 0), createRestrictedBody(99, 0, 1));
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
+            publishFullList();
+            (isShorterListFirst ? firstHost : secondHost).startPublish(records.get(isShorterListFirst ? 0 : 1));
+            fixture.advanceTime(delayMillis);
+            (isShorterListFirst ? secondHost : firstHost).startPublish(records.get(isShorterListFirst ? 1 : 0));
+            fixture.advanceTime(10_000);
+
+            assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+            assertSaved(firstHost.results.get(0));
+        }
+    }
+
+    @Test
+    void hostsThatMakeTheSameChangeBothSaveIt() {
+        createHosts(master);
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
+            publishFullList();
+            firstHost.startPublish(createRestrictedBody(2, 0));
+            fixture.advanceTime(delayMillis);
+            secondHost.startPublish(createRestrictedBody(99, 0));
+            fixture.advanceTime(10_000);
+
+            assertSaved(firstHost.results.get(0));
+            assertSaved(secondHost.results.get(0));
+        }
+    }
+
+    /** The retry must exceed the unsaved version, so it does not tie with the other host's change. */
+    @Test
+    @KnownIssue(bug = "38", failure = REMOVED_CLIENT)
+    void savedRemovalOutlastsTheRetryOfAnUnsavedRemoval() {
+        createHosts(master);
+        publishFullList();
+        secondHost.dropRequests(RequestType.STORE);
+        assertThat(secondHost.publishOnce(createRestrictedBody(98, 0, 1)))
+                .isInstanceOf(OperationResult.Unavailable.class);
+
+        firstHost.startPublish(createRestrictedBody(2, 0, 2));
+        fixture.advanceTime(150);
+        secondHost.startPublish(createRestrictedBody(99, 0, 1));
+        fixture.advanceTime(1500);
+        secondHost.deliverAllRequests();
+        fixture.advanceTime(10_000);
+
+        assertSaved(firstHost.results.get(0));
+        assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+    }
+
+    private void createHosts(ServiceIdentity key) {
+        firstHost = new Host(key);
+        secondHost = new Host(key);
+        fixture.network.setDelayMillis(100);
+    }
+
+    private void publishFullList() {
+        assertSaved(secondHost.publishOnce(createRestrictedBody(1, 0, 1, 2), ReaderPolicy.WIDEN));
+        fixture.advanceTime(LIFETIME_MILLIS / 4);
+        firstHost.results.clear();
+        secondHost.results.clear();
+    }
+}
