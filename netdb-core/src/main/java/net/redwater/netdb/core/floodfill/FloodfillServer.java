@@ -164,12 +164,14 @@ public final class FloodfillServer implements RequestHandler {
                 store,
                 diskVerifier,
                 new FetchPacer(environment, loadControl));
+        RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
         RecordMigration migration = new RecordMigration(
                 environment,
                 membership,
                 placement,
                 directChannel,
                 reconciler,
+                retirements,
                 history,
                 diskVerifier,
                 !state.gaps.isEmpty());
@@ -190,7 +192,6 @@ public final class FloodfillServer implements RequestHandler {
                 identity.signingKeyPair(),
                 capacity,
                 loadControl::getCongestionMillis);
-        RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
         return new Replica(
                 store,
                 state,

@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.collection.RandomSelection;
@@ -18,6 +18,7 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -29,11 +30,12 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the records to their new replicas after a change of the network file has changed the routing keys (R7). Each floodfill lists
+ * Moves the records and retirements to their new replicas after a change of the network file has changed the routing keys (R7). Each floodfill lists
  * what it holds under the new keys. Any of them may hold a record of this one's range, so it reconciles with all, and is ready
  * once it has read the former groups of every key.
  */
@@ -49,12 +51,14 @@ final class RecordMigration {
     private final Placement placement;
     private final Channel channel;
     private final Reconciler reconciler;
+    private final RetirementStore retirements;
     private final SettingsHistory history;
     private final DiskVerifier diskVerifier;
     private final boolean hadGaps;
     private final long completeFromMillis;
 
     private final Queue<Contact> waitingPeers = new ArrayDeque<>();
+    private final Map<Long, RecordKey> nextRetirementKeysByPosition = new HashMap<>();
     private final Set<Long> copiedPositions = new HashSet<>();
 
     /** The copied floodfills that had every record which they have acknowledged, or taken over from another. */
@@ -78,6 +82,7 @@ final class RecordMigration {
             Placement placement,
             Channel channel,
             Reconciler reconciler,
+            RetirementStore retirements,
             SettingsHistory history,
             DiskVerifier diskVerifier,
             boolean hadGaps) {
@@ -86,6 +91,7 @@ final class RecordMigration {
         this.placement = placement;
         this.channel = channel;
         this.reconciler = reconciler;
+        this.retirements = retirements;
         this.history = history;
         this.diskVerifier = diskVerifier;
         this.hadGaps = hadGaps;
@@ -124,20 +130,21 @@ final class RecordMigration {
         evaluateProgress();
     }
 
-    /** Tells a floodfill with the same settings whether this disk is complete. */
+    /** Tells a floodfill with the same settings whether this disk is complete, and sends a page of the retirements in its range. */
     void handleRequest(IncomingRequest request) {
         ByteReader reader = RequestType.createReader(request.getPayload());
         int checksum = reader.readInt();
+        ReplicaRange requesterRange = ReplicaRange.read(reader);
+        RecordKey firstKey = RecordKey.read(reader);
         reader.requireEnd();
         if (placement.isSentByFloodfill(request) && checksum == history.computeSettingsChecksum()) {
-            request.reply(encodeReply(isDiskComplete()), null);
+            ByteWriter writer = new ByteWriter().writeBoolean(isDiskComplete());
+            byte[] attachment =
+                    RetirementPage.list(retirements, requesterRange, firstKey).write(writer);
+            request.reply(writer.toByteArray(), attachment);
         } else {
             request.refuse(new DirectoryReply.NotReady().encode());
         }
-    }
-
-    private static byte[] encodeReply(boolean isDiskComplete) {
-        return new ByteWriter(1).writeBoolean(isDiskComplete).toByteArray();
     }
 
     /** A catch-up under the new routing keys restores no record of the former ones, so a loss counts until those have expired. */
@@ -171,20 +178,52 @@ final class RecordMigration {
                 evaluationMillis = environment.clock().getMonotonicMillis() + GapEvaluator.SLOW_PEER_TIMEOUT_MILLIS;
             }
             Contact peer = waitingPeers.remove();
-            byte[] payload = RequestType.MIGRATION
-                    .createWriter()
-                    .writeInt(history.computeSettingsChecksum())
-                    .toByteArray();
+            ByteWriter writer = RequestType.MIGRATION.createWriter().writeInt(history.computeSettingsChecksum());
+            range.write(writer);
+            nextRetirementKeysByPosition
+                    .getOrDefault(peer.getPosition(), RetirementPage.FIRST_KEY)
+                    .write(writer);
             Contact contact = Objects.requireNonNullElse(placement.findFormerReplica(peer.getPosition()), peer);
             channel.send(
-                    Request.createSingle(contact, payload, RetriedRequest.ATTEMPT_INTERVAL_MILLIS),
+                    Request.createSingle(contact, writer.toByteArray(), RetriedRequest.ATTEMPT_INTERVAL_MILLIS),
                     response -> handleResponse(contact, response));
         }
     }
 
     private void handleResponse(Contact peer, Response response) {
-        boolean isComplete = hasReply(response, encodeReply(true));
-        if (isComplete || hasReply(response, encodeReply(false))) {
+        boolean isComplete = false;
+        RetirementPage page = null;
+        if (!response.replies().isEmpty()) {
+            Response.Reply reply = response.replies().get(0);
+            try {
+                ByteReader reader = new ByteReader(reply.payload());
+                isComplete = reader.readBoolean();
+                page = RetirementPage.read(reader, reply.attachment());
+            } catch (MalformedMessageException ignored) {
+                // The peer is asked again, like one that has not replied.
+            }
+        }
+        if (page == null) {
+            handleReport(peer, false, null);
+        } else {
+            copyRetirements(peer, isComplete, page);
+        }
+    }
+
+    /** Waits for the writes, so that the pages arrive no faster than the disk takes them. */
+    private void copyRetirements(Contact peer, boolean isComplete, RetirementPage page) {
+        AtomicInteger pendingCount = new AtomicInteger(page.records().size() + 1);
+        Runnable writeCallback = () -> {
+            if (pendingCount.decrementAndGet() == 0) {
+                continueSession(peer, isComplete, page.nextKey());
+            }
+        };
+        page.records().forEach(bytes -> retirements.copyRetirement(bytes, range, writeCallback));
+        writeCallback.run();
+    }
+
+    private void continueSession(Contact peer, boolean isComplete, @Nullable RecordKey nextKey) {
+        if (nextKey == null) {
             reconciler.reconcileRange(
                     peer,
                     new Reconciler.Progress(),
@@ -192,13 +231,13 @@ final class RecordMigration {
                     true,
                     this::findListerPositions,
                     report -> handleReport(peer, isComplete, report));
-        } else {
-            handleReport(peer, false, null);
+            return;
         }
-    }
-
-    private static boolean hasReply(Response response, byte[] payload) {
-        return response.replies().stream().anyMatch(reply -> Arrays.equals(reply.payload(), payload));
+        // Each page waits for its turn, so a peer that never sends its last one delays no other.
+        nextRetirementKeysByPosition.put(peer.getPosition(), nextKey);
+        waitingPeers.add(peer);
+        sessionCount--;
+        startSessions();
     }
 
     private void handleReport(Contact peer, boolean isComplete, @Nullable SessionReport report) {

@@ -68,6 +68,7 @@ final class RetirementServer {
         this.placement = placement;
         this.store = store;
         this.retirements = retirements;
+        retirements.setEntryListener(this::scheduleTick);
         store.addCommitListener(routingKey -> handleRecord(Objects.requireNonNull(store.findRecord(routingKey))));
         store.getRecords().values().forEach(this::handleRecord);
         scheduleTick();
@@ -104,7 +105,7 @@ final class RetirementServer {
 
     private void handleUpload(IncomingRequest request, RoutingKey routingKey, byte[] upload) {
         try {
-            putRetirement(retirements.validateRetirement(routingKey, upload), durable -> {
+            retirements.putRetirement(retirements.validateRetirement(routingKey, upload), durable -> {
                 if (durable) {
                     request.reply(new DirectoryReply.Stored(false).encode(), null);
                 } else {
@@ -125,7 +126,7 @@ final class RetirementServer {
         if (entry == null
                 || getMinVersion(record) > getMinVersion(entry.record)
                 || record.getHeader().expiresAtMillis() <= copiedUntilMillis) {
-            putRetirement(record, Storage.WriteCallback.NONE);
+            retirements.putRetirement(record, Storage.WriteCallback.NONE);
         }
     }
 
@@ -138,14 +139,9 @@ final class RetirementServer {
             if (RetirementStore.isRetirement(record)
                     && fromMillis < expiryMillis
                     && expiryMillis <= copiedUntilMillis) {
-                putRetirement(record, Storage.WriteCallback.NONE);
+                retirements.putRetirement(record, Storage.WriteCallback.NONE);
             }
         }
-    }
-
-    private void putRetirement(SignedRecord record, Storage.WriteCallback callback) {
-        retirements.putRetirement(record, callback);
-        scheduleTick();
     }
 
     private void scheduleTick() {

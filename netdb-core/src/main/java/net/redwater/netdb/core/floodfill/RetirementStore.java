@@ -2,12 +2,15 @@ package net.redwater.netdb.core.floodfill;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.record.Delegation;
@@ -19,6 +22,7 @@ import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
@@ -43,10 +47,13 @@ final class RetirementStore {
     /** In the order of {@link #takeNextEntry}. */
     private final Map<RecordKey, Entry> entries = new LinkedHashMap<>();
 
+    private final NavigableMap<RecordKey, Entry> sortedEntries =
+            new TreeMap<>(Comparator.comparing(RecordKey::toByteArray, Arrays::compareUnsigned));
     private final Map<RoutingKey, Entry> entriesByRoutingKey = new HashMap<>();
     private final NavigableSet<Entry> entriesByPublishTime = new TreeSet<>(
             Comparator.comparingLong(Entry::getPublishTimeMillis).thenComparingLong(entry -> entry.sequence));
     private long lastSequence;
+    private Runnable entryListener = () -> {};
 
     /** One retirement, and how far it has been passed on under each of its routing keys. */
     static final class Entry {
@@ -83,6 +90,11 @@ final class RetirementStore {
                 && Delegation.isDelegatedVersion(record.getHeader().version());
     }
 
+    /** {@code listener} runs after each added entry. */
+    void setEntryListener(Runnable listener) {
+        entryListener = listener;
+    }
+
     int getCount() {
         return entries.size();
     }
@@ -95,6 +107,11 @@ final class RetirementStore {
     @Nullable
     Entry findEntry(RoutingKey routingKey) {
         return entriesByRoutingKey.get(routingKey);
+    }
+
+    /** Returns a view of the entries from {@code firstKey} on, in the order of their keys. */
+    Collection<Entry> getEntriesFrom(RecordKey firstKey) {
+        return sortedEntries.tailMap(firstKey, true).values();
     }
 
     /** Returns the retirement of {@code routingKey} once it has expired. Until then it is an ordinary record, or is dated in the future. */
@@ -125,6 +142,25 @@ final class RetirementStore {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;
+    }
+
+    /** Writes a peer's retirement if it is valid and belongs into {@code range}. {@code callback} runs in either case. */
+    void copyRetirement(byte[] bytes, ReplicaRange range, Runnable callback) {
+        try {
+            SignedRecord record = SignedRecord.decode(environment.crypto(), bytes);
+            Entry entry = entries.get(record.getKey());
+            // Every holder sends it, so only a higher one is worth the check of its signatures.
+            if ((entry == null || record.getStamp().isNewerThan(entry.record.getStamp()))
+                    && isRetirement(record)
+                    && getRoutingKeys(record.getKey(), getEpochs(record.getKey())).stream()
+                            .anyMatch(range::contains)) {
+                putRetirement(validator.validateAuthentic(bytes), durable -> callback.run());
+                return;
+            }
+        } catch (MalformedMessageException | InvalidRecordException ignored) {
+            // An honest peer may hold one that is future-dated here, and offers it again later.
+        }
+        callback.run();
     }
 
     /** Writes a validated retirement. {@code callback} learns whether it, or a higher one, is durable. */
@@ -214,13 +250,16 @@ final class RetirementStore {
     private Entry addEntry(SignedRecord record) {
         Entry entry = new Entry(record, ++lastSequence);
         entries.put(record.getKey(), entry);
+        sortedEntries.put(record.getKey(), entry);
         entriesByPublishTime.add(entry);
         updateRoutingKeys(entry);
+        entryListener.run();
         return entry;
     }
 
     private void removeEntry(Entry entry) {
         entries.remove(entry.record.getKey());
+        sortedEntries.remove(entry.record.getKey());
         entriesByPublishTime.remove(entry);
         entry.replicasByRoutingKey.keySet().forEach(entriesByRoutingKey::remove);
     }
