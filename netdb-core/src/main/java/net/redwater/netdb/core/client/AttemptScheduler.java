@@ -324,7 +324,7 @@ final class AttemptScheduler {
         if (attempts.isPreviousPending(attempt)) {
             context.hedgeBudget().refundToken();
         }
-        ticket.recordResponse();
+        ticket.recordResponse(attempt.startMillis());
         boolean progressed = operation.handleResponse(attempt, response);
         if (state == State.STOPPED) {
             return;

@@ -79,6 +79,7 @@ public final class AttemptQueue {
     /** The window and the waiting operations of one identity. */
     public final class Lane {
         private final CongestionWindow window = new CongestionWindow();
+        private final PermitRateLimit rateLimit = new PermitRateLimit();
         private final NavigableSet<Ticket> oldestFirst = new TreeSet<>(OLDEST_FIRST);
         private final NavigableSet<Ticket> newestFirst = new TreeSet<>(NEWEST_FIRST);
 
@@ -130,8 +131,14 @@ public final class AttemptQueue {
             // Without congestion the router's window is not enforced, so identities that cannot send block no others.
             long windowMillis = routerWindow.isOpen() ? nowMillis : routerWindow.getCongestionEndMillis();
             return Math.max(
-                    windowMillis,
+                    Math.max(windowMillis, rateLimit.getPermitMillis(getEnforcedSize(nowMillis))),
                     needsPacer(nowMillis) ? pacer.getStartMillis(nowMillis, isFirstPublish.getAsBoolean()) : nowMillis);
+        }
+
+        private double getEnforcedSize(long nowMillis) {
+            return nowMillis < routerWindow.getCongestionEndMillis()
+                    ? Math.min(window.getSize(), routerWindow.getSize())
+                    : window.getSize();
         }
 
         private boolean mayAcquirePermit() {
@@ -208,9 +215,10 @@ public final class AttemptQueue {
             }
         }
 
-        /** Records a response that shows no overload. */
-        public void recordResponse() {
-            lane.window.increaseSize(getNowMillis());
+        /** Records a response that shows no overload, to an attempt that began at {@code attemptStartMillis}. */
+        public void recordResponse(long attemptStartMillis) {
+            lane.rateLimit.recordRoundTrip(getNowMillis() - attemptStartMillis);
+            lane.window.increaseSize(lane.oldestFirst.size(), getNowMillis());
         }
 
         /** Records the refusal of an attempt that began at {@code attemptStartMillis}. */
@@ -224,7 +232,7 @@ public final class AttemptQueue {
                 dequeue();
             } else if (holdsPermit) {
                 holdsPermit = false;
-                adjustRouterWindow(sinceMillis);
+                adjustRouterWindow(sinceMillis, lane.oldestFirst.size());
                 lane.window.removePermit();
                 routerWindow.removePermit();
                 scheduleDispatch();
@@ -239,6 +247,7 @@ public final class AttemptQueue {
             }
             holdsPermit = true;
             sinceMillis = nowMillis;
+            lane.rateLimit.recordPermit(lane.getEnforcedSize(nowMillis), nowMillis);
             lane.window.addPermit();
             routerWindow.addPermit();
             listener.run();
@@ -260,16 +269,16 @@ public final class AttemptQueue {
         }
     }
 
-    private void adjustRouterWindow(long permitMillis) {
+    private void adjustRouterWindow(long permitMillis, int backlogCount) {
         long nowMillis = getNowMillis();
         double pressure = admission.getPressure();
         if (nowMillis >= routerWindow.getCongestionEndMillis()) {
             routerWindow.includePermits();
         }
         if (pressure > 0) {
-            routerWindow.decreaseSize(MAX_PRESSURE_DECREASE_FRACTION * pressure, permitMillis, nowMillis);
+            routerWindow.decreaseSize(MAX_PRESSURE_DECREASE_FRACTION * pressure, admission.isOverloaded(), permitMillis, nowMillis);
         } else {
-            routerWindow.increaseSize(nowMillis);
+            routerWindow.increaseSize(backlogCount, nowMillis);
         }
     }
 

@@ -9,11 +9,16 @@ final class CongestionWindow {
 
     static final double REFUSAL_DECREASE_FRACTION = 0.3;
 
-    /** Congestion lasts this long after a decrease. Slow start resumes then, or proportionally sooner after one below {@link #REFUSAL_DECREASE_FRACTION}. */
+    /** Congestion lasts this long after a decrease. A suspended slow start resumes then, or proportionally sooner after one below {@link #REFUSAL_DECREASE_FRACTION}. */
     static final long CONGESTION_MILLIS = 4000;
 
     /** The growth per round trip during congestion. A large window gets it per {@link #INITIAL_SIZE} permits, or it would regain nothing within a call. */
     private static final double ADDITIVE_INCREASE = 0.5;
+
+    /** A backlog of over this many windows would spend a third of its deadline in doublings, so slow start then quadruples. */
+    private static final int LONG_BACKLOG_WINDOW_COUNT = 10;
+
+    private static final int LONG_BACKLOG_GROWTH_FACTOR = 4;
 
     private double size = INITIAL_SIZE;
     private int permitCount;
@@ -31,6 +36,10 @@ final class CongestionWindow {
 
     boolean isOpen() {
         return permitCount + 1 <= size;
+    }
+
+    double getSize() {
+        return size;
     }
 
     int getPermitCount() {
@@ -51,18 +60,29 @@ final class CongestionWindow {
         permitCount--;
     }
 
-    /** Records a success. A window that is not used does not grow. */
-    void increaseSize(long nowMillis) {
-        if (size < getUsableSize() || size < INITIAL_SIZE) {
-            size += nowMillis >= slowStartMillis ? 1 : ADDITIVE_INCREASE / Math.min(size, INITIAL_SIZE);
+    /** Records a success of an identity with {@code backlogCount} waiting attempts. A window that is not used does not grow. */
+    void increaseSize(int backlogCount, long nowMillis) {
+        boolean isSlowStart = nowMillis >= slowStartMillis;
+        if (isSlowStart
+                && backlogCount > LONG_BACKLOG_WINDOW_COUNT * size
+                && size < LONG_BACKLOG_GROWTH_FACTOR * usedPermitCount) {
+            size += LONG_BACKLOG_GROWTH_FACTOR - 1;
+        } else if (size < getUsableSize() || size < INITIAL_SIZE) {
+            size += isSlowStart ? 1 : ADDITIVE_INCREASE / Math.min(size, INITIAL_SIZE);
         }
     }
 
-    /** An attempt that began before the latest decrease causes no other, so there is at most one per round trip. */
-    void decreaseSize(double fraction, long attemptStartMillis, long nowMillis) {
+    /**
+     * An attempt that began before the latest decrease causes no other, so there is at most one per round trip. Slow start
+     * is suspended only if {@code isSustained}, because a pause of the process causes a brief queue too.
+     */
+    void decreaseSize(double fraction, boolean isSustained, long attemptStartMillis, long nowMillis) {
         if (attemptStartMillis >= decreasedAtMillis) {
             beginDecrease(nowMillis);
             applyDecrease(fraction);
+            if (isSustained) {
+                suspendSlowStart();
+            }
         }
     }
 
@@ -78,6 +98,7 @@ final class CongestionWindow {
         }
         if (decreaseFraction < REFUSAL_DECREASE_FRACTION) {
             applyDecrease(Math.min(REFUSAL_DECREASE_FRACTION, decreaseFraction + removedCount / sizeBeforeDecrease));
+            suspendSlowStart();
         }
     }
 
@@ -95,9 +116,11 @@ final class CongestionWindow {
     private void applyDecrease(double fraction) {
         decreaseFraction = fraction;
         size = Math.max(MIN_SIZE, sizeBeforeDecrease * (1 - fraction));
-        slowStartMillis = Math.max(
-                slowStartMillis,
-                decreasedAtMillis + (long) (CONGESTION_MILLIS * Math.min(1, fraction / REFUSAL_DECREASE_FRACTION)));
+    }
+
+    private void suspendSlowStart() {
+        double share = Math.min(1, decreaseFraction / REFUSAL_DECREASE_FRACTION);
+        slowStartMillis = Math.max(slowStartMillis, decreasedAtMillis + (long) (CONGESTION_MILLIS * share));
     }
 
     private double getUsableSize() {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AttemptQueueTest {
     private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
     private double pressure;
+    private boolean overloaded;
     private final AttemptQueue queue = new AttemptQueue(network.addHost().getEnvironment(), new Admission() {
         @Override
         public boolean mayStart(Priority priority) {
@@ -26,6 +27,11 @@ class AttemptQueueTest {
         public double getPressure() {
             return pressure;
         }
+
+        @Override
+        public boolean isOverloaded() {
+            return overloaded;
+        }
     });
     private final AttemptQueue.Lane lane = queue.createLane(() -> false, () -> false);
 
@@ -34,14 +40,60 @@ class AttemptQueueTest {
 
     @Test
     void windowDoublesWithEachRoundTripOfResponses() {
-        submitTickets(lane, 1000);
+        maintainShortBacklog();
         List<Integer> counts = new ArrayList<>();
         for (int round = 0; round < 4; round++) {
             counts.add(started.size());
-            completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+            completeRoundTrip(this::recordImmediateResponse);
         }
 
         assertThat(counts).containsExactly(8, 16, 32, 64);
+    }
+
+    @Test
+    void windowQuadruplesWhileTheBacklogIsLong() {
+        submitTickets(lane, 4000);
+        List<Integer> counts = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            counts.add(started.size());
+            completeRoundTrip(this::recordImmediateResponse);
+        }
+
+        assertThat(counts).containsExactly(8, 32, 128);
+    }
+
+    @Test
+    void permitsOfALargeWindowAreSpreadOverTheRoundTrip() {
+        maintainShortBacklog();
+        IntStream.range(0, 5).forEach(round -> completeRoundTrip(this::recordImmediateResponse));
+        network.getScheduler().advanceTime(400);
+        for (AttemptQueue.Ticket ticket : started) {
+            ticket.recordResponse(network.getScheduler().getMonotonicMillis() - 400);
+            ticket.release();
+        }
+        started.clear();
+
+        network.getScheduler().advanceTime(100);
+        assertThat(started).hasSizeBetween(512 / 4, 512 / 2);
+
+        network.getScheduler().advanceTime(300);
+        assertThat(started).hasSize(512);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 256", "true, 136"})
+    void pressureSuspendsSlowStartOnlyOnAnOverloadedRouter(boolean isOverloaded, int expectedSize) {
+        maintainShortBacklog();
+        IntStream.range(0, 5).forEach(round -> completeRoundTrip(this::recordImmediateResponse));
+        overloaded = isOverloaded;
+        pressure = 1;
+        completeRoundTrip(this::recordImmediateResponse);
+        assertThat(started).hasSize(128);
+
+        pressure = 0;
+        completeRoundTrip(this::recordImmediateResponse);
+
+        assertThat(started).hasSize(expectedSize);
     }
 
     @Test
@@ -61,7 +113,7 @@ class AttemptQueueTest {
 
     @Test
     void windowDoublesIfAllResponsesAreHandledBeforeTheNextDispatch() {
-        submitTickets(lane, 1000);
+        maintainShortBacklog();
 
         List<Integer> counts = new ArrayList<>();
         for (int round = 0; round < 4; round++) {
@@ -75,7 +127,7 @@ class AttemptQueueTest {
 
     @Test
     void refusalAtTheEndOfABatchOfResponsesShrinksTheWindowOnlyByItsFraction() {
-        submitTickets(lane, 1000);
+        maintainShortBacklog();
 
         completeWithoutDispatch(7);
         AttemptQueue.Ticket refusedTicket = started.remove(0);
@@ -88,8 +140,8 @@ class AttemptQueueTest {
 
     @Test
     void refusalsShrinkTheWindowOncePerRoundTripButNotBelowItsMinimum() {
-        submitTickets(lane, 1000);
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        maintainShortBacklog();
+        completeRoundTrip(this::recordImmediateResponse);
         List<Integer> counts = new ArrayList<>();
         for (int round = 0; round < 5; round++) {
             long startMillis = network.getScheduler().getMonotonicMillis();
@@ -104,8 +156,8 @@ class AttemptQueueTest {
     @CsvSource({"1, 248, 496", "10, 239, 478", "40, 209, 222", "256, 179, 190"})
     void largeWindowShrinksAndPausesSlowStartInProportionToItsRefusals(
             int refusalCount, int expectedSize, int expectedLaterSize) {
-        submitTickets(lane, 4000);
-        IntStream.range(0, 5).forEach(round -> completeRoundTrip(AttemptQueue.Ticket::recordResponse));
+        maintainShortBacklog();
+        IntStream.range(0, 5).forEach(round -> completeRoundTrip(this::recordImmediateResponse));
         assertThat(started).hasSize(256);
 
         started.subList(0, refusalCount).forEach(ticket -> ticket.recordRefusal(0));
@@ -113,7 +165,7 @@ class AttemptQueueTest {
         assertThat(started).hasSizeBetween(expectedSize - 1, expectedSize);
 
         network.getScheduler().advanceTime(1000);
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(this::recordImmediateResponse);
         assertThat(started).hasSizeBetween(expectedLaterSize - 2, expectedLaterSize);
     }
 
@@ -144,7 +196,7 @@ class AttemptQueueTest {
     void underPressureRenewalsAndLightIdentitiesGoFirst() {
         submitTickets(lane, 100);
         pressure = 1;
-        IntStream.range(0, 4).forEach(round -> completeRoundTrip(AttemptQueue.Ticket::recordResponse));
+        IntStream.range(0, 4).forEach(round -> completeRoundTrip(this::recordImmediateResponse));
         assertThat(started).hasSize(CongestionWindow.MIN_SIZE);
         AttemptQueue.Ticket lookup = submitTicket(queue.createLane(() -> false, () -> false), AttemptQueue.Rank.LOOKUP);
         AttemptQueue.Ticket renewal =
@@ -159,12 +211,12 @@ class AttemptQueueTest {
 
     @Test
     void slightPressureDoesNotEndSlowStart() {
-        submitTickets(lane, 1000);
+        maintainShortBacklog();
         pressure = 0.01;
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(this::recordImmediateResponse);
         pressure = 0;
 
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(this::recordImmediateResponse);
 
         assertThat(started).hasSizeGreaterThan(3 * CongestionWindow.INITIAL_SIZE / 2);
     }
@@ -173,7 +225,7 @@ class AttemptQueueTest {
     void routerWindowEndsAfterThePressureEvenIfNoPermitReturns() {
         submitTickets(lane, 100);
         pressure = 1;
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(this::recordImmediateResponse);
         AttemptQueue.Ticket other = submitTicket(queue.createLane(() -> false, () -> false), AttemptQueue.Rank.LOOKUP);
         assertThat(started).doesNotContain(other);
 
@@ -213,7 +265,7 @@ class AttemptQueueTest {
         List<AttemptQueue.Ticket> tickets = submitTickets(lane, CongestionWindow.INITIAL_SIZE + 1);
 
         tickets.get(CongestionWindow.INITIAL_SIZE).release();
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(this::recordImmediateResponse);
 
         assertThat(started).isEmpty();
         assertThat(lane.hasBacklog()).isFalse();
@@ -241,7 +293,7 @@ class AttemptQueueTest {
         AttemptQueue.Lane serviceLane = queue.createLane(() -> true, () -> false);
         submitTicket(serviceLane, AttemptQueue.Rank.LOOKUP);
         pressure = 1;
-        completeRoundTrip(AttemptQueue.Ticket::recordResponse);
+        completeRoundTrip(this::recordImmediateResponse);
 
         AttemptQueue.Ticket store = submitTicket(serviceLane, AttemptQueue.Rank.PUBLISH);
 
@@ -259,6 +311,19 @@ class AttemptQueueTest {
         assertThat(started).hasSize(3);
     }
 
+    /** Keeps 5 initial windows waiting: each ticket that gets a permit is replaced. */
+    private void maintainShortBacklog() {
+        IntStream.range(0, 5 * CongestionWindow.INITIAL_SIZE).forEach(index -> submitReplacedTicket());
+    }
+
+    private void submitReplacedTicket() {
+        AttemptQueue.Ticket ticket = lane.createTicket();
+        ticket.acquirePermit(AttemptQueue.Rank.LOOKUP, () -> {
+            started.add(ticket);
+            submitReplacedTicket();
+        });
+    }
+
     private List<AttemptQueue.Ticket> submitTickets(AttemptQueue.Lane targetLane, int count) {
         return Stream.generate(() -> submitTicket(targetLane, AttemptQueue.Rank.LOOKUP))
                 .limit(count)
@@ -271,11 +336,16 @@ class AttemptQueueTest {
         return ticket;
     }
 
+    /** Without a round trip the permits are not spread, so their count shows the window. */
+    private void recordImmediateResponse(AttemptQueue.Ticket ticket) {
+        ticket.recordResponse(network.getScheduler().getMonotonicMillis());
+    }
+
     /** Handles {@code responseCount} responses before any timer runs, as an event loop does that drains its socket. */
     private void completeWithoutDispatch(int responseCount) {
         for (int index = 0; index < responseCount; index++) {
             AttemptQueue.Ticket ticket = started.remove(0);
-            ticket.recordResponse();
+            recordImmediateResponse(ticket);
             ticket.release();
         }
     }

@@ -83,7 +83,8 @@ public final class SimulatedNetwork {
                 settings.seed,
                 settings.floodfillCount + settings.relayCount,
                 linkModel.getMinOneWayDelayMicros(),
-                options);
+                options,
+                settings.processor);
         List<Floodfill> founders = new ArrayList<>();
         for (int ageDays = settings.floodfillCount + 1; ageDays > 1; ageDays--) {
             Contact contact = addRouter(Reachability.PUBLIC, FloodfillMode.ON).getContact();

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.simulator;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.scenario.ProcessorSettings;
 
 /** Configures a {@link SimulatedNetwork}. The default is 12 floodfills and 12 relays on lossless links of 20 to 200 ms. */
 public final class SimulatedNetworkBuilder {
@@ -16,6 +17,7 @@ public final class SimulatedNetworkBuilder {
     NetworkParameters parameters = createDefaultParameters();
     EpochSchedule epochSchedule = EpochSchedule.DEFAULT;
     NodeCustomizer customizer = NodeCustomizer.NONE;
+    ProcessorSettings processor = ProcessorSettings.DEFAULT;
     boolean realCrypto;
 
     SimulatedNetworkBuilder() {}
@@ -67,6 +69,12 @@ public final class SimulatedNetworkBuilder {
     /** Sets the hook that decorates each node's environment and interceptors, for example to capture datagrams. */
     public SimulatedNetworkBuilder customizer(NodeCustomizer customizer) {
         this.customizer = customizer;
+        return this;
+    }
+
+    /** Sets the costs of computation, which by default takes no time. */
+    public SimulatedNetworkBuilder processor(ProcessorSettings processor) {
+        this.processor = processor;
         return this;
     }
 

@@ -3,14 +3,18 @@ package net.redwater.netdb.testbed.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.testbed.scenario.ProcessorSettings;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedNetworkBuilder;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,20 +23,13 @@ class LookupBurstTest {
     private static final long BYTES_PER_SECOND = 2_048_000;
     private static final int BURST_COUNT = 4000;
 
-    private final SimulatedNetwork network = SimulatedNetwork.builder()
-            .floodfillCount(12)
-            .relayCount(20)
-            .linkRttMillis(40, 40)
-            .start();
-    private final SimulatedRouter origin = network.getRouter(20);
+    private SimulatedNetwork network;
+    private SimulatedRouter origin;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void burstIsFoundAndDoesNotStallAnotherIdentity(boolean justStarted) {
-        network.getRouters()
-                .forEach(router ->
-                        LimitedNetwork.restartRouter(router, BYTES_PER_SECOND, NodeOptions.DEFAULT_MAX_RECORD_COUNT));
-        network.advanceTime(30_000);
+        startNetwork(SimulatedNetwork.builder().linkRttMillis(40, 40));
         List<ServiceIdentity> services = publishServices();
         if (justStarted) {
             origin.start();
@@ -53,6 +50,34 @@ class LookupBurstTest {
                         .count())
                 .isEqualTo(BURST_COUNT);
         assertThat(slowestMillis).isLessThanOrEqualTo(justStarted ? 1000 : 2 * usualMillis);
+    }
+
+    /** A record's verification takes 1 ms, as in a cold JVM with half of a core, so the burst needs 4 s of the origin's processor. */
+    @Test
+    void burstIsFoundOnASlowProcessorJustAfterItsStart() {
+        ProcessorSettings defaults = ProcessorSettings.DEFAULT;
+        startNetwork(SimulatedNetwork.builder()
+                .linkRttMillis(80, 80)
+                .processor(new ProcessorSettings(
+                        defaults.hostCount(), 15, 500, 1, 1, 1, false, defaults.steal(), defaults.impairments())));
+        List<ServiceIdentity> services = publishServices();
+        origin.start();
+
+        List<OperationResult.Status> statuses = new ArrayList<>();
+        services.forEach(
+                service -> origin.getClient().lookup(service.address(), result -> statuses.add(result.getStatus())));
+        network.advanceTime(10_000);
+
+        assertThat(Collections.frequency(statuses, OperationResult.Status.FOUND)).isEqualTo(BURST_COUNT);
+    }
+
+    private void startNetwork(SimulatedNetworkBuilder builder) {
+        network = builder.floodfillCount(12).relayCount(20).start();
+        origin = network.getRouter(20);
+        network.getRouters()
+                .forEach(router ->
+                        LimitedNetwork.restartRouter(router, BYTES_PER_SECOND, NodeOptions.DEFAULT_MAX_RECORD_COUNT));
+        network.advanceTime(30_000);
     }
 
     private List<ServiceIdentity> publishServices() {
