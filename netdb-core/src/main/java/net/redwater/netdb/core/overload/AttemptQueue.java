@@ -276,7 +276,8 @@ public final class AttemptQueue {
             routerWindow.includePermits();
         }
         if (pressure > 0) {
-            routerWindow.decreaseSize(MAX_PRESSURE_DECREASE_FRACTION * pressure, admission.isOverloaded(), permitMillis, nowMillis);
+            routerWindow.decreaseSize(
+                    MAX_PRESSURE_DECREASE_FRACTION * pressure, admission.isOverloaded(), permitMillis, nowMillis);
         } else {
             routerWindow.increaseSize(backlogCount, nowMillis);
         }

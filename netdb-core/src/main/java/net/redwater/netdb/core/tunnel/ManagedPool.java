@@ -72,6 +72,7 @@ final class ManagedPool implements TunnelPool {
     private long expansionMillis = Long.MIN_VALUE;
 
     private long lateAnswerMillis = FirstHop.NEVER;
+    private long previousLateAnswerMillis = FirstHop.NEVER;
     private long verificationMillis = FirstHop.NEVER;
     private boolean closed;
 
@@ -139,12 +140,17 @@ final class ManagedPool implements TunnelPool {
     }
 
     void recordLateAnswer() {
+        previousLateAnswerMillis = lateAnswerMillis;
         lateAnswerMillis = context.getNowMillis();
     }
 
-    /** Returns whether relays have recently been slow, so that the pool reacts to timeouts only (O4). */
-    boolean hasSeenLateAnswer() {
-        return context.getNowMillis() - lateAnswerMillis < LATE_ANSWER_RETENTION_MILLIS;
+    /**
+     * Returns whether relays have recently been slow, so that the pool reacts to timeouts only (O4). That takes two late answers,
+     * because one lost datagram causes one.
+     */
+    boolean hasSeenLateAnswers() {
+        return context.getNowMillis() - lateAnswerMillis < LATE_ANSWER_RETENTION_MILLIS
+                && context.getNowMillis() - previousLateAnswerMillis < 2 * LATE_ANSWER_RETENTION_MILLIS;
     }
 
     @Override
@@ -190,7 +196,7 @@ final class ManagedPool implements TunnelPool {
         }
         // Failures are correlated, so the other tunnels are probed.
         if (context.getNowMillis() - verificationMillis >= VERIFICATION_INTERVAL_MILLIS
-                && (tunnel.getHealth() != TunnelHealth.SUSPECT || !hasSeenLateAnswer())) {
+                && (tunnel.getHealth() != TunnelHealth.SUSPECT || !hasSeenLateAnswers())) {
             verificationMillis = context.getNowMillis();
             ranking.getTunnels().forEach(this::verifyTunnel);
         }

@@ -124,9 +124,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                         .addSample(context.getNetRoundTripMillis(pending.sentMillis + frame.delayMillis()));
             }
             monitor.recordAnswer(frame);
-            if (pending != null) {
-                monitor.resumeTimeout(pending.sentMillis + frame.delayMillis());
-            }
+            // A frame without an entry belongs to an earlier request, such as a receipt that its response has
+            // overtaken.
+            monitor.resumeTimeout(pending == null ? FirstHop.NEVER : pending.sentMillis + frame.delayMillis());
         }
         if (pending != null) {
             switch (frame.type()) {
@@ -148,7 +148,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     @Override
     public void handleStall() {
-        if (!pool.hasSeenLateAnswer()) {
+        if (!pool.hasSeenLateAnswers()) {
             monitor.handleStall();
         }
     }

@@ -47,7 +47,9 @@ class TunnelUpkeepTest {
 
             sendRequests(240);
 
-            probeCount += fixture.countOriginMessages(DatagramType.CELL) - cellCount - 240;
+            long drawProbeCount = fixture.countOriginMessages(DatagramType.CELL) - cellCount - 240;
+            assertThat(drawProbeCount).as("probes with delaySeed %d", delaySeed).isLessThan(35);
+            probeCount += drawProbeCount;
             assertThat(fixture.getStartedBuildCount()).isEqualTo(buildCount);
         }
         assertThat(probeCount / runCount).as("probes; an idle pool sends 21").isLessThan(28);

@@ -68,7 +68,8 @@ class LookupBurstTest {
                 service -> origin.getClient().lookup(service.address(), result -> statuses.add(result.getStatus())));
         network.advanceTime(10_000);
 
-        assertThat(Collections.frequency(statuses, OperationResult.Status.FOUND)).isEqualTo(BURST_COUNT);
+        assertThat(Collections.frequency(statuses, OperationResult.Status.FOUND))
+                .isEqualTo(BURST_COUNT);
     }
 
     private void startNetwork(SimulatedNetworkBuilder builder) {

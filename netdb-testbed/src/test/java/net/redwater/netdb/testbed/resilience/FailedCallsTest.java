@@ -40,14 +40,13 @@ class FailedCallsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-45", failure = "failed lookups after the partition")
     void readersThatLoseMostRelaysBuildTunnelsBeforeTheDeadline() {
-        List<OperationResult> results = LongStream.rangeClosed(1, 5)
+        List<OperationResult> results = LongStream.of(1, 2, 3, 4, 5, 23, 38, 46)
                 .boxed()
                 .flatMap(seed -> runLookupsAfterPartition(seed).stream())
                 .toList();
 
-        assertThat(results).hasSize(40);
+        assertThat(results).hasSize(64);
         assertThat(results)
                 .filteredOn(result -> !(result instanceof OperationResult.Found))
                 .as("failed lookups after the partition")
