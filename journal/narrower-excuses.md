@@ -39,6 +39,7 @@ After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,
 | 361 | `wrong_answer` | Bug 255. |
 | 1000191 | `save_quorum` | The checker took a volunteer that was cut off before its activation for certainly removed. With the wait counted from its admission, the acknowledgments suffice. The routers' tables were not read. |
 | 1000154 | `save_quorum` | 16 of 22 floodfills were restored to before 2 admissions. 6 s later a save was confirmed by 6 of the closest of the old table, and 5 of the new one. The check accepts the backups' table for 60 s, as polls do. |
+| 3001762 | `wrong_answer` | A restored publisher signed a superseded version, and its next call, 88 ms later, completed both with a higher one (R6). The history keeps each call's own version, so the check takes the highest that the key signed on that router during the call. |
 | 1292 | `wrong_answer` | All running floodfills were an hour behind, and rejected a right clock's record as future-dated. No promise covers that, so the check has a condition on the seniors. |
 
 ## Not changed

@@ -46,7 +46,8 @@ final class AnswerChecker {
             return;
         }
         report.incrementCount(CheckCount.ANSWERS);
-        if (!key.isOlder(operation.version(), save.version())) {
+        if (!key.isOlder(
+                operation.outcome().isSave() ? getSavedVersion(operation, key) : operation.version(), save.version())) {
             return;
         }
         if (key.getReplicaSets(operation).stream().anyMatch(replicas -> couldLiarsHide(save, replicas, operation))) {
@@ -59,6 +60,18 @@ final class AnswerChecker {
                     : "false " + operation.outcome().getStatus();
             findings.addOperation(FindingKind.WRONG_ANSWER, problem, operation, save);
         }
+    }
+
+    /** A later call of the same key and router completes {@code publish} with its own version, which the history omits (R6). */
+    private static long getSavedVersion(Operation publish, KeyHistory key) {
+        return key.streamPublishes()
+                .filter(later -> later.routerIndex() == publish.routerIndex()
+                        && later.startMicros() >= publish.startMicros()
+                        && later.startMicros() <= publish.endMicros()
+                        && !ServiceKeys.isLaterDelegation(later.version(), publish.version()))
+                .mapToLong(Operation::version)
+                .max()
+                .orElseThrow();
     }
 
     /** Returns the save that {@code operation} has to reflect. That of a later delegation retires a key even after its expiry (R2). */

@@ -183,6 +183,16 @@ class AnswerCheckerTest {
         assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
     }
 
+    @ParameterizedTest(name = "the next call begins at {0} s")
+    @CsvSource({"30, 0", "31, 1"})
+    void acceptsTheSaveOfALowerVersionOnlyIfALaterCallHasCompletedIt(int nextCallSecond, int wrongAnswerCount) {
+        addDelegatedSave(20, RETIRED_VERSION + 100);
+        addDelegatedSave(30, RETIRED_VERSION + 50);
+        addDelegatedSave(nextCallSecond, RETIRED_VERSION + 101);
+
+        assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
+    }
+
     /** The failed publish is dated 40 s before the save, which expires at 670 s. */
     @Test
     void isNotExcusedByTheExpiryOfAVersionThatWasNotSaved() {
