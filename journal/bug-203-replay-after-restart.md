@@ -19,4 +19,5 @@ at 0f8ccf8b and 60298f87.
 **Fix.** Each round's slowest peer is left out of the samples. The steps then pass, and so do 60 seeds of each case of `RestartWithClockOffsetsTest`.
 Skipping at least one of the stored samples did not help on processes, because they repeat per peer.
 
-**Cost.** None measured. Two slow or lying peers in a round still admit such replays.
+**Cost.** None measured. Two slow or lying peers in a round still admit such replays: `replayedLookupIsDroppedIfTwoOtherClocksAreSlow` is expected to fail.
+A new query from an origin that follows those two clocks carries the same time as such a replay, and only the lost filters could tell them apart.

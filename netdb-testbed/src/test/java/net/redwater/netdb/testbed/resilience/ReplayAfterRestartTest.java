@@ -14,29 +14,34 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A query from a tunnel is answered once, also if its target restarts (R13). */
 class ReplayAfterRestartTest {
-    private static final int FLOODFILL_COUNT = 4;
-
     private record SentDatagram(int senderIndex, Endpoint destination, byte[] bytes) {}
 
     private final List<SentDatagram> sentDatagrams = new ArrayList<>();
 
     @Test
     void replayedLookupIsDroppedIfOneOtherClockIsSlow() {
-        assertReplayedLookupsAreDropped(-25_000);
+        assertReplayedLookupsAreDropped(4, 1);
+    }
+
+    @Test
+    @KnownIssue(bug = "203", failure = "answers to replayed lookups")
+    void replayedLookupIsDroppedIfTwoOtherClocksAreSlow() {
+        assertReplayedLookupsAreDropped(5, 2);
     }
 
     @Test
     void replayedLookupIsDroppedIfAllClocksAreEqual() {
-        assertReplayedLookupsAreDropped(0);
+        assertReplayedLookupsAreDropped(4, 0);
     }
 
-    private void assertReplayedLookupsAreDropped(long clockOffsetMillis) {
+    private void assertReplayedLookupsAreDropped(int floodfillCount, int slowClockCount) {
         SimulatedNetwork network = SimulatedNetwork.builder()
-                .floodfillCount(FLOODFILL_COUNT)
+                .floodfillCount(floodfillCount)
                 .relayCount(8)
                 .linkRttMillis(2, 4)
                 .customizer(new NodeCustomizer() {
@@ -49,12 +54,14 @@ class ReplayAfterRestartTest {
                     }
                 })
                 .build();
-        network.getRouter(FLOODFILL_COUNT - 1).setClockOffsetMillis(clockOffsetMillis);
+        for (int index = floodfillCount - slowClockCount; index < floodfillCount; index++) {
+            network.getRouter(index).setClockOffsetMillis(-25_000);
+        }
         network.getRouters().forEach(SimulatedRouter::start);
         network.runUntilHealthy();
         ServiceIdentity service = network.createService();
         ServiceRecord record = network.createRecord();
-        assertSaved(network.getRouter(FLOODFILL_COUNT), service, record);
+        assertSaved(network.getRouter(floodfillCount), service, record);
         sentDatagrams.clear();
         network.getRouters().forEach(reader -> assertFound(reader, service, record));
         SimulatedRouter target = network.getRouter(0);
