@@ -5,9 +5,9 @@ lookups returned its dead entry point, and 88 of its 600 watches were refused.
 
 **Cause.** The idle timeout does not apply to a stream, and nothing probed the peer.
 
-**Fix.** TCP keepalive: after 30 s, 3 probes 10 s apart. Empty lines as a heartbeat were rejected, since clients parse each line as JSON.
+**Fix.** TCP keepalive: after 30 s, 3 probes 10 s apart. No probe is sent behind an unacknowledged line, which kept a stream for about 15 minutes. So the server uses epoll where
+it is available, with a `TCP_USER_TIMEOUT` of 60 s; Java's own sockets lack that option. Empty lines as a heartbeat were rejected, since clients parse each line as JSON.
 
-**Test.** `HttpLimitsTest.acceptedSocketDetectsVanishedClientWithinTheIdleTimeout` reads the options back from an accepted socket. Only the script drops packets.
+**Test.** `HttpLimitsTest.acceptedSocketDetectsVanishedClientWithinTheIdleTimeout` and `acceptedSocketDetectsVanishedClientAlsoWithUnacknowledgedData` read the options back from an accepted socket. Only the script drops packets.
 
-**Cost.** A stream does not survive an outage of 30 to 60 s between client and router. If a line is sent before the probes have failed, the kernel's retransmission decides
-instead: the stream ends at the first retransmission that reaches the restarted host, or after about 15 minutes with Linux's defaults. Java's sockets have no `TCP_USER_TIMEOUT`.
+**Cost.** A stream does not survive an outage of 30 to 60 s between client and router.

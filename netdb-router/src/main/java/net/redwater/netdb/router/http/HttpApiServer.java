@@ -3,19 +3,12 @@ package net.redwater.netdb.router.http;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import jdk.net.ExtendedSocketOptions;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.runtime.AsyncLogger;
@@ -28,14 +21,6 @@ public final class HttpApiServer implements AutoCloseable {
 
     /** File descriptors that connections leave for the router's sockets and files. */
     private static final int RESERVED_FILE_COUNT = 128;
-
-    /** An incomplete line retains the whole buffer in which it arrived. */
-    private static final int READ_BUFFER_BYTES = 4096;
-
-    // TCP keepalive closes the streams of a client that has vanished without a packet.
-    private static final int KEEPALIVE_IDLE_SECONDS = 30;
-    private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
-    private static final int KEEPALIVE_PROBE_COUNT = 3;
 
     private final EventLoopGroup eventLoop;
     private final Endpoint endpoint;
@@ -83,9 +68,9 @@ public final class HttpApiServer implements AutoCloseable {
                     ConnectionInitializer.MAX_CONNECTION_COUNT,
                     maxFileCount);
         }
-        EventLoopGroup eventLoop =
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("netdb-http"), NioIoHandler.newFactory());
-        ChannelFuture binding = createBootstrap(eventLoop)
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(Epoll.isAvailable());
+        EventLoopGroup eventLoop = bootstrap.config().group();
+        ChannelFuture binding = bootstrap
                 .childHandler(new ConnectionInitializer(routes, maxConnectionCount))
                 .bind(endpoint.toSocketAddress())
                 .awaitUninterruptibly();
@@ -98,17 +83,6 @@ public final class HttpApiServer implements AutoCloseable {
         }
         return new HttpApiServer(
                 eventLoop, Endpoint.of((InetSocketAddress) binding.channel().localAddress()));
-    }
-
-    static ServerBootstrap createBootstrap(EventLoopGroup eventLoop) {
-        return new ServerBootstrap()
-                .group(eventLoop)
-                .channel(NioServerSocketChannel.class)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS)
-                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS)
-                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT);
     }
 
     /** Returns the address that the server is bound to. */

@@ -3,13 +3,13 @@ package net.redwater.netdb.router.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.BufferedReader;
@@ -22,12 +22,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
 import net.redwater.netdb.router.config.EndpointText;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** What one client can occupy of the HTTP server: memory, connections and file descriptors. */
 @Timeout(60)
@@ -156,10 +159,33 @@ final class HttpLimitsTest {
 
     @Test
     void acceptedSocketDetectsVanishedClientWithinTheIdleTimeout() throws Exception {
-        EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        inspectAcceptedSocket(false, config -> {
+            assertThat(config.getOption(ChannelOption.SO_KEEPALIVE)).isTrue();
+            assertThat(config.getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE))
+                            + config.getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL))
+                                    * config.getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)))
+                    .isLessThanOrEqualTo(60);
+        });
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void acceptedSocketDetectsVanishedClientAlsoWithUnacknowledgedData() throws Exception {
+        inspectAcceptedSocket(true, config -> {
+            assertThat(config.getOption(ChannelOption.SO_KEEPALIVE)).isTrue();
+            assertThat(config.getOption(EpollChannelOption.TCP_KEEPIDLE)
+                            + config.getOption(EpollChannelOption.TCP_KEEPINTVL)
+                                    * config.getOption(EpollChannelOption.TCP_KEEPCNT))
+                    .isLessThanOrEqualTo(60);
+            assertThat(config.getOption(EpollChannelOption.TCP_USER_TIMEOUT)).isBetween(1, 60_000);
+        });
+    }
+
+    private static void inspectAcceptedSocket(boolean useEpoll, Consumer<ChannelConfig> inspector) throws Exception {
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(useEpoll);
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-            socket.connect(HttpApiServer.createBootstrap(eventLoop)
+            socket.connect(bootstrap
                     .childHandler(new ChannelInboundHandlerAdapter() {
                         @Override
                         public void channelActive(ChannelHandlerContext context) {
@@ -170,15 +196,9 @@ final class HttpLimitsTest {
                     .sync()
                     .channel()
                     .localAddress());
-            var config = accepted.join().config();
-
-            assertThat(config.getOption(ChannelOption.SO_KEEPALIVE)).isTrue();
-            assertThat(config.getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE))
-                            + config.getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL))
-                                    * config.getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)))
-                    .isLessThanOrEqualTo(60);
+            inspector.accept(accepted.join().config());
         } finally {
-            var unused = eventLoop.shutdownGracefully();
+            var unused = bootstrap.config().group().shutdownGracefully();
         }
     }
 
