@@ -293,6 +293,7 @@ final class AttemptScheduler {
             backOff(settings.backoff().generateDelayMillis());
             return;
         }
+        ticket.recordAttempt();
         boolean isUrgent = attempt.index() == 0 || settings.rank() == AttemptQueue.Rank.RENEWAL;
         long roundTripMillis = attempts.getRoundTripMillis(tunnel)
                 + context.admission().getTimeoutExtensionMillis()

@@ -215,6 +215,12 @@ public final class AttemptQueue {
             }
         }
 
+        /** Records that an attempt is sent. A permit that is returned unused does not count toward the identity's rate. */
+        public void recordAttempt() {
+            long nowMillis = getNowMillis();
+            lane.rateLimit.recordAttempt(lane.getEnforcedSize(nowMillis), nowMillis);
+        }
+
         /** Records a response that shows no overload, to an attempt that began at {@code attemptStartMillis}. */
         public void recordResponse(long attemptStartMillis) {
             lane.rateLimit.recordRoundTrip(getNowMillis() - attemptStartMillis);
@@ -247,7 +253,6 @@ public final class AttemptQueue {
             }
             holdsPermit = true;
             sinceMillis = nowMillis;
-            lane.rateLimit.recordPermit(lane.getEnforcedSize(nowMillis), nowMillis);
             lane.window.addPermit();
             routerWindow.addPermit();
             listener.run();

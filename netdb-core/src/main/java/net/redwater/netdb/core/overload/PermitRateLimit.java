@@ -19,7 +19,7 @@ final class PermitRateLimit {
     /** 0 until the first response. */
     private double roundTripMillis;
 
-    /** The permits that the rate has not yet covered at {@link #updatedAtMillis}. */
+    /** The attempts that the rate has not yet covered at {@link #updatedAtMillis}. */
     private double excessCount;
 
     private long updatedAtMillis;
@@ -28,7 +28,7 @@ final class PermitRateLimit {
         roundTripMillis += (roundTripMillis == 0 ? 1 : ROUND_TRIP_GAIN) * ((double) sampleMillis - roundTripMillis);
     }
 
-    void recordPermit(double windowSize, long nowMillis) {
+    void recordAttempt(double windowSize, long nowMillis) {
         double intervalMillis = getIntervalMillis(windowSize);
         excessCount = intervalMillis == 0
                 ? 0

@@ -80,6 +80,19 @@ class AttemptQueueTest {
         assertThat(started).hasSize(512);
     }
 
+    @Test
+    void permitsThatAreReturnedUnusedDelayNoAttempt() {
+        AttemptQueue.Ticket answered = submitTicket(lane, AttemptQueue.Rank.PUBLISH);
+        network.getScheduler().advanceTime(1500);
+        answered.recordResponse(0);
+        answered.release();
+
+        IntStream.range(0, 100)
+                .forEach(index -> submitTicket(lane, AttemptQueue.Rank.PUBLISH).release());
+
+        assertThat(submitTicket(lane, AttemptQueue.Rank.PUBLISH).hasWaited()).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 256", "true, 136"})
     void pressureSuspendsSlowStartOnlyOnAnOverloadedRouter(boolean isOverloaded, int expectedSize) {
@@ -319,6 +332,7 @@ class AttemptQueueTest {
     private void submitReplacedTicket() {
         AttemptQueue.Ticket ticket = lane.createTicket();
         ticket.acquirePermit(AttemptQueue.Rank.LOOKUP, () -> {
+            ticket.recordAttempt();
             started.add(ticket);
             submitReplacedTicket();
         });
