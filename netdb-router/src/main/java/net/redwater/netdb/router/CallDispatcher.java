@@ -132,12 +132,10 @@ final class CallDispatcher {
      * {@link #submitCancellable}. The timer is not the loop's, so it also fires while the loop has a backlog.
      */
     <T> CompletableFuture<T> applyTimeout(CompletableFuture<T> call, CallTimeout timeout, Supplier<T> timeoutResult) {
-        if (timeout.isShorterThanDefault()) {
-            Future<?> expiry =
-                    callbackPool.scheduleCallback(() -> call.complete(timeoutResult.get()), timeout.getDuration());
-            // Cancelling expiry removes its timer.
-            var unusedCancellation = call.whenComplete((result, error) -> expiry.cancel(false));
-        }
+        Future<?> expiry =
+                callbackPool.scheduleCallback(() -> call.complete(timeoutResult.get()), timeout.getTimerDelay());
+        // Cancelling expiry removes its timer.
+        var unusedCancellation = call.whenComplete((result, error) -> expiry.cancel(false));
         return call;
     }
 

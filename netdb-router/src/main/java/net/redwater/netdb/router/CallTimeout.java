@@ -12,6 +12,9 @@ public final class CallTimeout {
 
     private static final Duration MIN_DURATION = Duration.ofMillis(1);
 
+    /** Follows the router's own deadlines, so it ends only a call whose loop is stalled, and leaves time to deliver that result. */
+    private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(9900);
+
     private final Duration duration;
 
     private CallTimeout(Duration duration) {
@@ -60,6 +63,10 @@ public final class CallTimeout {
 
     Duration getDuration() {
         return duration;
+    }
+
+    Duration getTimerDelay() {
+        return duration.compareTo(MAX_TIMER_DELAY) < 0 ? duration : MAX_TIMER_DELAY;
     }
 
     Failure createLookupFailure() {

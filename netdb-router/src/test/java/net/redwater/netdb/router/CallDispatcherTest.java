@@ -81,6 +81,15 @@ class CallDispatcherTest {
     }
 
     @Test
+    void defaultTimeoutEndsACallThatTheLoopNeverEnds() {
+        assertThat(CallTimeout.DEFAULT.getTimerDelay()).isLessThan(Duration.ofSeconds(10));
+
+        assertThat(dispatcher.submitPublish(callback -> {}, CallTimeout.DEFAULT))
+                .succeedsWithin(Duration.ofSeconds(40))
+                .isEqualTo(CallTimeout.DEFAULT.createPublishFailure());
+    }
+
+    @Test
     void cancelsOperationOnlyIfTheCallerEndsItsFuture() {
         List<String> cancelled = new ArrayList<>();
         Function<String, CompletableFuture<Failure>> submit =
