@@ -38,4 +38,4 @@ through the tunnel (`LastRelayCheck`). If none replies or refuses, the pool repl
 **Cost.** `RELAY_PING` is accepted through tunnels. An empty response causes one further request with 8 queries, at most every 3 s per tunnel and within the pool's budget. While all floodfills
 are silent, a pool that is in use rebuilds up to 8 tunnels, and then one per 10 s.
 
-**What remains.** A last relay that reaches a few floodfills passes the check whenever the ping includes one. A hostile one can answer pings and discard everything else.
+**What remains.** A last relay that reaches a few floodfills passes the check whenever the ping includes one. A hostile one can [answer pings and discard everything else](bug-275-last-relay-forwards-only-pings.md).

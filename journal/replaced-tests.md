@@ -461,3 +461,12 @@ A model that had written none of them read every changed test and checker rule. 
 - `ToleratedClockErrorTest.routersReturnToTheirSystemClocksSeconds…` needs routers that keep a wrong time. They now choose the time that is closer to the floodfills', so its
   wrong floodfills are 5 and 10 minutes behind instead of ahead. Its assertions are unchanged.
 - `AttemptQueueTest` expects [large windows to grow by a sixteenth](lookup-bursts.md#growth-of-a-large-window) after a decrease, whose sizes are unchanged.
+
+## Tests of tunnels, proxies and clocks that had been weakened
+
+| Test | Now |
+|---|---|
+| `TunnelUpkeepTest`, one draw below 35 | Restored for each of the 8 draws, beside the mean. The highest is 30. |
+| `ToleratedClockErrorTest`, floodfills that are ahead | Restored as a second test. Its routers now have the right time before the correction, which it asserts, and still afterwards. |
+| `HostileRelayTest`, two hostile first hops with seeds 1 to 4 | Seeds 1 to 20, with every lookup `FOUND`. The check of the first tunnel at one instant failed with 29 of 800 seeds, so it may fail with 3 of the 20. |
+| `HostileRelayTest`, refusing relays with seeds 1 to 3 | Unchanged. Seeds 4 to 43 pass too. |

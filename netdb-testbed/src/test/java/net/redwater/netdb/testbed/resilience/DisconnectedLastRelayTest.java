@@ -22,6 +22,7 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A last relay that reaches no floodfill answers every request with an empty response, although its tunnel works. */
@@ -29,10 +30,14 @@ class DisconnectedLastRelayTest {
     private static final int FLOODFILL_COUNT = 10;
     private static final int FAULTY_RELAY_COUNT = 5;
 
+    /** Between the size of a ping and that of a lookup's query. */
+    private static final int MAX_PING_DATAGRAM_BYTES = 90;
+
     private final Set<Endpoint> unreachableEndpoints = new HashSet<>();
 
     private final Set<Integer> faultyIndexes = new HashSet<>();
     private final List<TunnelPool> pools = new ArrayList<>();
+    private int maxForwardedBytes;
 
     @Test
     void publishesSucceedWhileAMinorityOfTheRelaysReachesNoFloodfill() {
@@ -61,6 +66,17 @@ class DisconnectedLastRelayTest {
 
     @Test
     void lookupSucceedsAlthoughAllTunnelsEndAtRelaysThatReachNoFloodfill() {
+        assertThatLookupSurvivesFaultyLastRelays();
+    }
+
+    @Test
+    @KnownIssue(bug = "275", failure = "lookup through faulty last relays")
+    void lookupSucceedsAlthoughAllTunnelsEndAtRelaysThatForwardOnlyPings() {
+        maxForwardedBytes = MAX_PING_DATAGRAM_BYTES;
+        assertThatLookupSurvivesFaultyLastRelays();
+    }
+
+    private void assertThatLookupSurvivesFaultyLastRelays() {
         SimulatedNetwork network = startNetwork();
         ServiceIdentity service = network.createService();
         ServiceRecord record = network.createRecord();
@@ -76,6 +92,7 @@ class DisconnectedLastRelayTest {
                         .toList());
 
         assertThat(network.awaitResult(callback -> client.lookup(service.address(), callback)))
+                .as("lookup through faulty last relays")
                 .isInstanceOf(OperationResult.Found.class);
     }
 
@@ -127,7 +144,7 @@ class DisconnectedLastRelayTest {
                         unreachableEndpoints.add(floodfill.getContact().endpoint()));
     }
 
-    /** Drops the datagrams of the faulty relays to {@code unreachableEndpoints}. */
+    /** Drops the datagrams of the faulty relays to {@code unreachableEndpoints}, if they exceed {@code maxForwardedBytes}. */
     private final class LinkFilter implements NodeCustomizer {
         @Override
         public Interceptors createInterceptors(int routerIndex, Environment environment) {
@@ -143,7 +160,9 @@ class DisconnectedLastRelayTest {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment host) {
             Transport transport = (destination, datagram) -> {
-                if (!faultyIndexes.contains(routerIndex) || !unreachableEndpoints.contains(destination)) {
+                if (!faultyIndexes.contains(routerIndex)
+                        || !unreachableEndpoints.contains(destination)
+                        || datagram.length <= maxForwardedBytes) {
                     host.transport().send(destination, datagram);
                 }
             };

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -192,19 +193,31 @@ class ToleratedClockErrorTest {
     /** Only the 4 right floodfills are verified, so the median is right before any quorum confirms it. */
     @Test
     void routersReturnToTheirSystemClocksSecondsAfterAQuorumConfirmsAnUnchangedMedian() {
+        assertThatRoutersFollowTheCorrection(
+                -300_000, early -> assertThat(early).noneMatch(this::hasRightTime));
+    }
+
+    /** Their system clocks are then closer to the floodfills' median than their former time is. */
+    @Test
+    void routersReturnToTheirSystemClocksBeforeTheCorrectionOfFloodfillsThatAreAhead() {
+        assertThatRoutersFollowTheCorrection(300_000, early -> assertThat(early).allMatch(this::hasRightTime));
+    }
+
+    /** Most floodfills are wrong by {@code offsetMillis} or twice that, until {@code assertion} has run on the routers that were corrected early. */
+    private void assertThatRoutersFollowTheCorrection(long offsetMillis, Consumer<List<SimulatedRouter>> assertion) {
         List<SimulatedRouter> early = network.getRouters().subList(16, 20);
         List<SimulatedRouter> wrong = network.getRouters().subList(4, 12);
         Stream.concat(early.stream(), wrong.stream()).forEach(router -> router.stepClock(-50_000));
         network.advanceTime(30_000);
         // Restarts on distinct times leave no jump from which the former time follows.
         wrong.forEach(SimulatedRouter::crash);
-        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(floodfill.getIndex() % 2 == 0 ? -300_000 : -600_000));
+        wrong.forEach(floodfill -> floodfill.setClockOffsetMillis(offsetMillis * (1 + floodfill.getIndex() % 2)));
         wrong.forEach(SimulatedRouter::start);
         early.forEach(router -> router.stepClock(50_000));
         network.advanceTime(30_000);
-        assertThat(early).noneMatch(this::hasRightTime);
+        assertion.accept(early);
 
-        wrong.forEach(floodfill -> floodfill.stepClock(floodfill.getIndex() % 2 == 0 ? 300_000 : 600_000));
+        wrong.forEach(floodfill -> floodfill.stepClock(-offsetMillis * (1 + floodfill.getIndex() % 2)));
         network.advanceTime(3000);
 
         assertThat(early).allMatch(this::hasRightTime);

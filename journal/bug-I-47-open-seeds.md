@@ -1,0 +1,22 @@
+# Bug I-47: about 1 random scenario in 10,000 failed a call
+
+**Found by** `netdb scenario explore`. The [listed seeds](remaining-failed-calls.md) reproduce only on their commits.
+
+**Method.** `CombinedFaultsTest` constructs eight of the described situations, on links of 200 to 400 ms with 2% loss. Each also ran with 16 seeds. The clocks' offset on a shared step ran only outside the tests.
+
+| Situation | Runs with a violation |
+|---|---|
+| New versions overtake responses while tunnels break | 1 of 200. In it, a second wave of crashes broke four tunnels just after their builds, and the next came 0.4 s before the deadline. |
+| 2 of 8 floodfills are down, and one joins | 0 of 16 |
+| A suspend of 70 s into another epoch | 0 of 16 |
+| All replicas are rolled back | 0 of 16 |
+| 2 of 7 are erased, then a partition and a pause | 0 of 16 |
+| 3 of 4 disks are lost, and relays join | 0 of 16 |
+| A partition heals during the final probes | 0 of 16 |
+| A restart within 1 s of a shared step | 0 of 16 |
+| A shared step of 90 s with offsets of up to 25 s, and lifetimes of 66 or 132 s | 4 of 32. In two that we read, the record was dated beyond the skew, which the guarantees exclude and the checker does not. In a third, no tunnel delivered a publish's response. |
+
+With a lifetime of 22 s, which is shorter than those offsets, the last situation also gave false `NOT_FOUND` and `REJECTED` results in 9 of 16 runs. They are not traced.
+
+**What this shows.** The runs without a violation include failed calls that the checker excuses. The original failures were far rarer than 1 in 16, so these runs do not show that their causes are gone.
+1,600 fresh random scenarios from seed 3,000,000 had no failed call that the checker reports.
