@@ -74,7 +74,8 @@ public final class Publication implements AutoCloseable {
 
     /**
      * Stops republishing and publishes a version that lookups report as not found. It is attempted once, for up to 10 s.
-     * The handle stays open: it can withdraw again, or resume with {@link #update}.
+     * The handle stays open: it can withdraw again, or resume with {@link #update}. A standby does not withdraw another host's live record;
+     * while it waits for that host, the call is rejected.
      */
     public CompletableFuture<PublishResult> withdraw() {
         return withdraw(CallTimeout.DEFAULT);

@@ -28,6 +28,10 @@ final class ServicePublisher {
     private static final Failure ENTRY_POINTS_EXPIRED =
             new Failure.Rejected(RejectionReason.ENTRY_POINTS_EXPIRED.getDescription());
 
+    static final Failure STANDBY_NOT_ACTIVE = new Failure.Rejected(
+            "this router is a standby, and the live record may be that of another host; to retire this host, close the publication or unregister the service"
+                    + " without a withdrawal, and to end the service, then withdraw it on the active host");
+
     private final PublisherTable publishers;
     private final Clock clock;
     private final NetworkParameters parameters;
@@ -40,6 +44,11 @@ final class ServicePublisher {
 
     /** The record that was last accepted for republishing. */
     private @Nullable ServiceRecord hostedRecord;
+
+    private @Nullable HostRole hostedRole;
+
+    /** The wall time of a call that has permitted a widening, while {@code hostedRecord} waits at the limit on services. */
+    private OptionalLong waitingWidening = OptionalLong.empty();
 
     /** {@code observer} is called on the loop. */
     ServicePublisher(
@@ -139,16 +148,23 @@ final class ServicePublisher {
             OptionalLong pendingWidening,
             Consumer<PublishResult> callback) {
         Optional<Failure> failure = findWidening(hostedRecord, record, policy).or(() -> acquireOwnership(record));
+        OptionalLong inheritedWidening = pendingWidening.isPresent() ? pendingWidening : waitingWidening;
         if (failure.orElse(null) instanceof Failure.Busy busy) {
             hostedRecord = record;
+            hostedRole = role;
+            waitingWidening =
+                    policy == ReaderPolicy.WIDEN ? OptionalLong.of(clock.getWallTimeMillis()) : inheritedWidening;
             ownershipRetry.cancel();
             ownershipRetry = publishers.scheduleRetry(
-                    busy, () -> keepAlive(record, role, policy, pendingWidening, result -> {}));
+                    busy,
+                    () -> keepAlive(record, role, ReaderPolicy.KEEP_RESTRICTION, OptionalLong.empty(), result -> {}));
         }
         runAsOwner(failure, callback, owned -> {
             ownershipRetry.cancel();
             hostedRecord = record;
-            owned.hostService(record, role, policy, pendingWidening, new ResultListener(callback));
+            hostedRole = role;
+            waitingWidening = OptionalLong.empty();
+            owned.hostService(record, role, policy, inheritedWidening, new ResultListener(callback));
         });
     }
 
@@ -170,18 +186,26 @@ final class ServicePublisher {
                 : Optional.empty();
     }
 
-    void withdraw(Consumer<PublishResult> callback) {
-        ownershipRetry.cancel();
-        runAsOwner(acquireOwnership(), callback, owned -> owned.withdraw(new ResultListener(callback)::handleResult));
+    boolean isWaitingForOtherHost() {
+        return publisher != null && publisher.isWaitingForOtherHost();
     }
 
-    /** Leaves the record of another host live. */
-    void withdrawOwnRecord(Consumer<PublishResult> callback) {
+    /** A standby withdraws no record of another host, which may have replaced its own since its last check. */
+    void withdraw(Consumer<PublishResult> callback) {
+        if (isWaitingForOtherHost()) {
+            callback.accept(STANDBY_NOT_ACTIVE);
+            return;
+        }
         ownershipRetry.cancel();
-        runAsOwner(
-                acquireOwnership(),
-                callback,
-                owned -> owned.withdrawOwnRecord(new ResultListener(callback)::handleResult));
+        waitingWidening = OptionalLong.empty();
+        Consumer<OperationResult> listener = new ResultListener(callback)::handleResult;
+        runAsOwner(acquireOwnership(), callback, owned -> {
+            if (hostedRole == HostRole.STANDBY) {
+                owned.withdrawOwnRecord(listener);
+            } else {
+                owned.withdraw(listener);
+            }
+        });
     }
 
     void close() {

@@ -38,10 +38,6 @@ public final class ServiceRegistry {
             new Failure.Rejected(RejectionReason.DELEGATION_SUPERSEDED.getDescription());
     private static final Failure NOT_LIVE = new Failure.Unavailable("the saved record may have expired");
 
-    private static final Failure STANDBY_NOT_ACTIVE = new Failure.Rejected(
-            "this router is a standby, and the live record may be that of another host; to retire this host, unregister the service"
-                    + " without a withdrawal, and to end the service, then withdraw it on the active host");
-
     /** A caller's timeout limits only its wait for the result, and not the validation. */
     private static final long CHANGE_TIMEOUT_MILLIS =
             CallTimeout.DEFAULT.getDuration().toMillis();
@@ -218,8 +214,10 @@ public final class ServiceRegistry {
 
     private void removeRegistration(ServiceAddress address, Consumer<Optional<PublishResult>> callback) {
         Registration existing = registrations.get(address);
-        if (existing != null && existing.row.role() == HostRole.STANDBY && !existing.isActive) {
-            callback.accept(Optional.of(STANDBY_NOT_ACTIVE));
+        if (existing != null
+                && existing.row.role() == HostRole.STANDBY
+                && (!existing.isActive || existing.publisher.isWaitingForOtherHost())) {
+            callback.accept(Optional.of(ServicePublisher.STANDBY_NOT_ACTIVE));
             return;
         }
         queue.abortRequests(address);
@@ -233,17 +231,11 @@ public final class ServiceRegistry {
         PendingChange change = new PendingChange(gate.guardCall(result -> callback.accept(Optional.of(result))));
         store.delete(registration.row.service(), change.addWrite());
         // A rejection would say that the service is still registered.
-        Consumer<PublishResult> resultCallback = result -> change.handleResult(
+        registration.publisher.withdraw(result -> change.handleResult(
                 result instanceof Failure.Rejected rejection
                         ? new Failure.Unavailable("the service was unregistered, but its record cannot be withdrawn: "
                                 + rejection.message())
-                        : result);
-        if (registration.row.role() == HostRole.STANDBY) {
-            // Another host may have replaced its record since its last check.
-            registration.publisher.withdrawOwnRecord(resultCallback);
-        } else {
-            registration.publisher.withdraw(resultCallback);
-        }
+                        : result));
         registration.publisher.close();
     }
 

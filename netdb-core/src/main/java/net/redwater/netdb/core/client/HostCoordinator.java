@@ -106,6 +106,9 @@ final class HostCoordinator implements PublicationListener {
     /** Whether this host has saved a record since it last yielded to another. */
     private boolean active;
 
+    /** Whether this standby's last check has found another host's record that it must not take over yet. */
+    private boolean waitingForOtherHost;
+
     private long sequenceNumber;
 
     /** Until this wall time, the replicas still hold any change of readers that this host has not seen. */
@@ -152,6 +155,7 @@ final class HostCoordinator implements PublicationListener {
             replaceCoordinator(previous);
             takeoverMillis = previous.takeoverMillis;
             active = previous.active;
+            waitingForOtherHost = previous.isWaitingForOtherHost();
             readersKnownUntilMillis = previous.readersKnownUntilMillis;
             sequenceNumber = previous.sequenceNumber + 1;
         }
@@ -216,6 +220,10 @@ final class HostCoordinator implements PublicationListener {
     /** Returns the wall time of the call whose permission to widen the readers has not ended. */
     OptionalLong findPendingWidening() {
         return policy == ReaderPolicy.WIDEN && !stopped ? OptionalLong.of(wideningMillis) : OptionalLong.empty();
+    }
+
+    boolean isWaitingForOtherHost() {
+        return waitingForOtherHost && !stopped;
     }
 
     boolean isBlockedByRestriction() {
@@ -305,6 +313,7 @@ final class HostCoordinator implements PublicationListener {
         boolean superseded = history.isOtherHostsStamp(version.stamp(), signer);
         takeoverMillis = superseded ? computeTakeoverMillis(version) : Long.MAX_VALUE;
         boolean waiting = superseded && getWallTimeMillis() < takeoverMillis;
+        waitingForOtherHost = waiting;
         if (waiting && !stopped) {
             pendingPublishes.cancel();
         }
@@ -441,6 +450,7 @@ final class HostCoordinator implements PublicationListener {
         }
         latest.takeoverMillis = Long.MAX_VALUE;
         latest.reportedVersion = 0;
+        latest.waitingForOtherHost = false;
         boolean wasRunning = republisher.isRunning();
         republisher.start(
                 () -> latest.record,

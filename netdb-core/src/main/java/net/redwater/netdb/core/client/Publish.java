@@ -40,14 +40,18 @@ final class Publish implements PublishOperation.Draft {
     private static final OperationResult DELEGATED_AGAIN = new OperationResult.Unavailable(
             "a delegation that was issued after this withdrawal began has published; withdraw again to retire it too");
 
-    /** What a service's publisher needs in order to share the service with other hosts. {@code widenings} are the started ones without a result. */
+    private static final OperationResult DELEGATIONS_NOT_RETIRED = new OperationResult.Unavailable(
+            "the record is withdrawn, but a later call came before the delegations were retired; withdraw again to retire them");
+
+    /** What a service's publisher needs in order to share the service with other hosts. {@code widenings} are the started ones without a result, and {@code tiedWithdrawals} those that need a tie-breaker. */
     record Host(
             ReaderGuard readers,
             RecordProbe probe,
             CheckedPublishQueue queue,
             SigningHistory history,
             EarlierCalls earlierCalls,
-            Set<Publish> widenings) {}
+            Set<Publish> widenings,
+            Set<Publish> tiedWithdrawals) {}
 
     /** The parts of a {@link Publisher} that its calls share. {@code host} is null for a router's own record. */
     record Parts(
@@ -187,6 +191,10 @@ final class Publish implements PublishOperation.Draft {
     @Override
     public @Nullable OperationResult findConflict(SignedRecord newerRecord) {
         parts.recordObserver().accept(newerRecord);
+        if (body == null && newerRecord.isWithdrawal()) {
+            // The live record is already hidden, and withdrawals that tie again would delay one another.
+            tieBreakerPending = false;
+        }
         RejectionReason reason =
                 signer.findVersionRejection(newerRecord.getHeader().version());
         if (reason == RejectionReason.DELEGATION_SUPERSEDED && checked) {
@@ -248,7 +256,10 @@ final class Publish implements PublishOperation.Draft {
         if (host != null) {
             encodedBody = host.readers().encodeWithdrawal(context.environment(), lookupFailed);
         }
-        return recordSignature(signer.signWithdrawal(encodedBody, arrivalMillis));
+        return recordSignature(
+                tieBreakerPending
+                        ? signer.signRecord(encodedBody, true)
+                        : signer.signWithdrawal(encodedBody, arrivalMillis));
     }
 
     @Override
@@ -257,7 +268,10 @@ final class Publish implements PublishOperation.Draft {
             return null;
         }
         tieBreakerPending = false;
-        return recordSignature(signer.signTieBreaker(encodedBody));
+        return recordSignature(
+                body == null
+                        ? signer.signWithdrawalTieBreaker(encodedBody, arrivalMillis)
+                        : signer.signTieBreaker(encodedBody));
     }
 
     @Override
@@ -277,9 +291,9 @@ final class Publish implements PublishOperation.Draft {
                 && canSignWithoutLookup();
     }
 
-    /** The readers of an earlier widening count only once it is saved. */
+    /** The readers of an earlier widening count only once it is saved. A withdrawal retires the delegations only with its tie-breaker. */
     boolean isAwaitingEarlierCall() {
-        return !getHost().widenings().isEmpty() && isWideningForbidden();
+        return !getHost().tiedWithdrawals().isEmpty() || (!getHost().widenings().isEmpty() && isWideningForbidden());
     }
 
     private boolean isWideningForbidden() {
@@ -311,6 +325,10 @@ final class Publish implements PublishOperation.Draft {
         if (!lookupFailed) {
             signer.handleSuccessfulLookup();
         }
+        if (version != null && mayHideRemoval(version)) {
+            tieBreakerPending = true;
+            getHost().tiedWithdrawals().add(this);
+        }
         RecordProbe.Version readVersion =
                 lookupFailed && roleCheck.isReadRequired() ? getHost().probe().findLastReadVersion() : version;
         if (readVersion == null || roleCheck.admitPublish(readVersion)) {
@@ -318,6 +336,18 @@ final class Publish implements PublishOperation.Draft {
         } else {
             cancel();
         }
+    }
+
+    /**
+     * A master key's withdrawal exceeds the margin of a concurrent removal of readers. So it is first saved with the version of such a
+     * change, if there is time for two stores.
+     */
+    private boolean mayHideRemoval(RecordProbe.Version version) {
+        return body == null
+                && parts.owner().delegation() == null
+                && getHost().readers().isRestricted()
+                && version.lapseAtMillis() > context.environment().clock().getWallTimeMillis()
+                && getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 3 / 4;
     }
 
     /** Returns whether sealing this restricted record is needless, because {@code next} supersedes it and meets the same conditions. */
@@ -357,6 +387,8 @@ final class Publish implements PublishOperation.Draft {
         storeRecord(record, result -> {
             if (marginPending && result.getServedRecord() != null) {
                 storeWithMargin(nowMillis, guardedCallback);
+            } else if (body == null && tieBreakerPending && result instanceof OperationResult.Saved) {
+                guardedCallback.accept(DELEGATIONS_NOT_RETIRED);
             } else {
                 guardedCallback.accept(result);
             }
@@ -476,6 +508,7 @@ final class Publish implements PublishOperation.Draft {
             finished = true;
             if (host != null) {
                 host.widenings().remove(this);
+                host.tiedWithdrawals().remove(this);
             }
             joinTimer.cancel();
             queueEntry.cancel();

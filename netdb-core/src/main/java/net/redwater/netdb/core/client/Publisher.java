@@ -87,6 +87,7 @@ public final class Publisher {
                     new CheckedPublishQueue(context, probe),
                     new SigningHistory(signer.getLastStamp()),
                     new EarlierCalls(),
+                    new HashSet<>(),
                     new HashSet<>());
         } else {
             host = null;
@@ -228,6 +229,11 @@ public final class Publisher {
     /** Returns whether the hosted record is not published because it would widen the service's readers. */
     public boolean isBlockedByRestriction() {
         return coordinator != null && coordinator.isBlockedByRestriction();
+    }
+
+    /** Returns whether this host is a standby whose last check has found another host's live record. */
+    public boolean isWaitingForOtherHost() {
+        return coordinator != null && coordinator.isWaitingForOtherHost();
     }
 
     /** Returns whether this router has seen a record that retires this delegated key, also before a restart. */

@@ -148,6 +148,12 @@ final class RecordSigner {
         return signKnownVersion(body, getPreviousVersion() + READER_CHANGE_STEP);
     }
 
+    /** Like {@link #signTieBreaker}, with the version of {@link #signWithdrawal} if that is higher. */
+    SignedRecord signWithdrawalTieBreaker(byte[] body, long callMillis) {
+        highestVersion = getPreviousVersion() + MAX_CONDITIONAL_VERSION_COUNT;
+        return signWithdrawal(body, callMillis);
+    }
+
     /** While versions are ahead of the clock, hosts that sign above the same record would otherwise tie each time. */
     void skipRandomVersions() {
         highestVersion = getPreviousVersion() + environment.random().nextInt(TIE_SKIP_BOUND);

@@ -41,6 +41,17 @@ class ConcurrentCallsTest extends HostingTestBase {
     void threeHostsSaveTheirWithdrawalsWhileTwoWitnessesAreDown() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
 
+        assertThat(callFromThreeHosts(Publisher::withdraw))
+                .hasSize(3)
+                .hasOnlyElementsOfType(OperationResult.Saved.class);
+    }
+
+    @Test
+    void savedWithdrawalIsNotSignedAgainAboveALaterOne() {
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
+        // The withdrawal of a live private record would also sign a tie-breaker.
+        fixture.advanceTime(LIFETIME_MILLIS + 10_000);
+
         long startMillis = fixture.getWallMillis();
         List<OperationResult> results = callFromThreeHosts(Publisher::withdraw);
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -77,6 +78,66 @@ class ConcurrentRemovalTest extends HostingTestBase {
             assertSaved(firstHost.results.get(0));
             assertSaved(secondHost.results.get(0));
         }
+    }
+
+    @ParameterizedTest(name = "the withdrawal is first: {0}")
+    @ValueSource(booleans = {true, false})
+    void savedRemovalOutlastsAWithdrawalOfTheMasterKey(boolean isWithdrawalFirst) {
+        createHosts(master);
+        Runnable removal = () -> firstHost.startPublish(createRestrictedBody(2, 0, 2));
+        Runnable withdrawal = () -> secondHost.publisher.withdraw(secondHost.results::add);
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
+            publishFullList();
+            long retiringVersion = Delegation.getRevokingVersion(fixture.getWallMillis() - 1000);
+            (isWithdrawalFirst ? withdrawal : removal).run();
+            fixture.advanceTime(delayMillis);
+            (isWithdrawalFirst ? removal : withdrawal).run();
+            fixture.advanceTime(10_000);
+
+            assertSaved(firstHost.results.get(0));
+            assertThat(assertSaved(secondHost.results.get(0))).isGreaterThanOrEqualTo(retiringVersion);
+            assertThat(secondHost.publishOnce(createRestrictedBody(99, 0, 1, 2)))
+                    .isEqualTo(WIDENED);
+        }
+    }
+
+    /** The second store has the retiring version, which no removal can exceed without having seen it. */
+    @Test
+    @KnownIssue(bug = "234", failure = REMOVED_CLIENT)
+    void savedRemovalOutlastsAWithdrawalWhoseSecondStoreIsDelayed() {
+        createHosts(master);
+        publishFullList();
+        firstHost.dropRequests(RequestType.STORE);
+        firstHost.startPublish(createRestrictedBody(2, 0, 2));
+        secondHost.publisher.withdraw(secondHost.results::add);
+        fixture.network
+                .getScheduler()
+                .runUntil(() -> Delegation.isRetiringVersion(secondHost.publisher.getVersionFloor()), 10_000);
+        secondHost.dropRequests(RequestType.STORE);
+        firstHost.deliverAllRequests();
+        fixture.network.getScheduler().runUntil(() -> !firstHost.results.isEmpty(), 10_000);
+        secondHost.deliverAllRequests();
+        fixture.advanceTime(10_000);
+        assertSaved(firstHost.results.get(0));
+
+        secondHost.publishOnce(createRestrictedBody(99, 0, 1, 2));
+
+        assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+    }
+
+    @Test
+    void publishThatFollowsAWithdrawalAtOnceLetsItRetireTheDelegations() {
+        createHosts(master);
+        Host delegatedHost = new Host(delegateKey());
+        publishFullList();
+
+        secondHost.publisher.withdraw(firstHost.results::add);
+        secondHost.startPublish(createRestrictedBody(99, 0));
+        fixture.advanceTime(10_000);
+
+        assertSaved(firstHost.results.get(0));
+        assertThat(findTunnelId()).isEqualTo(99);
+        assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
     }
 
     /** The retry must exceed the unsaved version, so it does not tie with the other host's change. */
