@@ -25,6 +25,9 @@ Reading found no mutable state that threads share in `ServiceKeys`, `Identities`
 `ByteReader`, `ByteWriter` or the methods of `StandInCryptoSuite` that `open` calls. The static reader key is a string, and each use parses it into a
 new array. `open` is a pure function of its arguments, and the outer authentication reports an altered body as `MALFORMED`.
 
+A second reading, by another model, found no cycle among the static initializers of `ServiceKeys`, `ClientKey`, `KeyText` and the stand-in suite, which the order of test classes could have exposed.
+`KeyText.parse` verifies a checksum, so a wrong parse of the reader key would throw.
+
 ## Experiments
 
 All ran 0f8ccf8b on an AMD EPYC with AVX-512, on OpenJDK 17.0.15 with the serial collector. No Intel processor was available. None failed.
