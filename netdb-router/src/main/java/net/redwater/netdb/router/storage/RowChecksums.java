@@ -52,7 +52,7 @@ public final class RowChecksums {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
             if (!SqliteSchema.isCurrent(connection)) {
-                // The migration could not be written yet, so no row has a checksum.
+                // The migration could not be written yet, so a missing checksum proves no damage.
                 return;
             }
             Function.create(connection, "row_checksum", new ChecksumFunction());
@@ -64,7 +64,7 @@ public final class RowChecksums {
                 rebuildTable(statement, listener);
             }
             if (hasRow(statement, TABLE_COPY, LACKS_CHECKSUM)) {
-                statement.execute("UPDATE entries SET checksum = " + CHECKSUM + " WHERE " + LACKS_CHECKSUM);
+                addMissingChecksums(statement);
             }
         } catch (SQLException exception) {
             throw new IOException("cannot open " + file + ": " + exception.getMessage(), exception);
@@ -79,6 +79,17 @@ public final class RowChecksums {
         checksum.update(key);
         checksum.update(value);
         return (int) checksum.getValue();
+    }
+
+    private static void addMissingChecksums(Statement statement) throws SQLException {
+        try {
+            statement.execute("UPDATE entries SET checksum = " + CHECKSUM + " WHERE " + LACKS_CHECKSUM);
+        } catch (SQLException exception) {
+            if (!SqliteSchema.isWriteFailure(exception)) {
+                throw exception;
+            }
+            LOG.warn("Missing checksums are left to the next start: {}", exception.getMessage());
+        }
     }
 
     private static boolean hasRow(Statement statement, String source, String condition) throws SQLException {

@@ -16,7 +16,7 @@ final class SqliteSchema {
     /** The checksum of a row that has not been given one yet, as an SQL literal. A damaged row header can yield NULL, but not this. */
     static final String MISSING_CHECKSUM = "'missing'";
 
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     private static final String CREATE_TABLE = """
             CREATE TABLE IF NOT EXISTS entries (
@@ -76,7 +76,7 @@ final class SqliteSchema {
             try {
                 migrateSchema(connection);
             } catch (SQLException exception) {
-                if (!WRITE_FAILURE_CODES.contains(exception.getErrorCode())) {
+                if (!isWriteFailure(exception)) {
                     throw exception;
                 }
                 // Throws if the file has become unreadable, because its new write-ahead log has no index.
@@ -98,17 +98,18 @@ final class SqliteSchema {
                 return;
             }
             Transactions.executeTransaction(statement::execute, () -> {
-                if (version == 0) {
-                    statement.execute(CREATE_TABLE);
-                } else {
-                    statement.execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
-                    // Records are verified by their signatures, and rewriting them could double the file.
-                    statement.execute("UPDATE entries SET checksum = " + MISSING_CHECKSUM + " WHERE table_name != '"
-                            + Storage.Table.RECORDS + "'");
-                }
+                statement.execute(version == 1 ? "ALTER TABLE entries ADD COLUMN checksum INTEGER" : CREATE_TABLE);
+                // Records are verified by their signatures, and rewriting them could double the file.
+                statement.execute("UPDATE entries SET checksum = " + MISSING_CHECKSUM
+                        + " WHERE checksum IS NULL AND table_name != '" + Storage.Table.RECORDS + "'");
                 statement.execute("PRAGMA user_version = " + VERSION);
             });
         }
+    }
+
+    /** Returns whether a write has failed for a reason that may pass, such as a full disk. */
+    static boolean isWriteFailure(SQLException exception) {
+        return WRITE_FAILURE_CODES.contains(exception.getErrorCode());
     }
 
     static boolean isCurrent(Connection connection) throws SQLException {

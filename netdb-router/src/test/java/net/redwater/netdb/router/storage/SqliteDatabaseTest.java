@@ -272,12 +272,12 @@ class SqliteDatabaseTest {
 
     @Test
     void refusesNewerSchemaAndForeignFile() throws Exception {
-        WriteFault.executeSql(file, "PRAGMA user_version = 3");
+        WriteFault.executeSql(file, "PRAGMA user_version = 4");
         Path foreignFile = Files.writeString(file.resolveSibling("text.db"), "text".repeat(100));
 
         assertThatThrownBy(() -> SqliteDatabase.open(file))
                 .isInstanceOf(IOException.class)
-                .hasMessageContaining("schema version is 3");
+                .hasMessageContaining("schema version is 4");
         assertThatThrownBy(() -> SqliteDatabase.open(foreignFile))
                 .isInstanceOf(IOException.class)
                 .hasMessageStartingWith("cannot open " + foreignFile);
