@@ -41,4 +41,4 @@ expected failure, the first had changed only the database. No right fix could pa
 
 ## Cost
 
-After such a start, the first publish waits for a lookup, for at most 70 s. Until then `GET /v1/options` shows the file's options.
+After such a start, the first publish waits for the answer to a lookup ([bug 312](bug-312-options-without-lookup.md)). Until then `GET /v1/options` shows the file's options.

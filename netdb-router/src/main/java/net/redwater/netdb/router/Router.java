@@ -113,7 +113,7 @@ public final class Router implements AutoCloseable {
         socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
         node.runOnFirstTable(resources::deleteFirstStartMarker);
         if (resources.needsPreviousRecord() || options.needsPreviousRecord()) {
-            node.lookupPreviousRecord(options.needsPreviousRecord() ? RouterOptions.MAX_DISPUTE_MILLIS : 0, result -> {
+            node.lookupPreviousRecord(options.needsPreviousRecord(), result -> {
                 resources.handlePreviousRecord(result);
                 options.handlePreviousRecord(result);
             });

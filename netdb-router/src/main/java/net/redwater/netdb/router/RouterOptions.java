@@ -37,14 +37,15 @@ public final class RouterOptions {
     /** The limit on the UTF-8 bytes of all names and values, plus 4 bytes per option. A larger record would not be sampled. */
     public static final int MAX_BYTES = RelayRecord.MAX_OPTION_BYTES;
 
-    /** How long the first publish may wait for the previous record. The floodfills may be starting too. */
-    static final long MAX_DISPUTE_MILLIS = 60_000;
-
     private static final Logger LOG = AsyncLogger.getLogger(RouterOptions.class);
     private static final byte[] STORAGE_KEY = "router-options".getBytes(StandardCharsets.US_ASCII);
+    private static final String RESTORED_MESSAGE =
+            "state.db has lost a change of the router's options, which is restored from options.changes";
     private static final long CALL_TIMEOUT_MILLIS = 9800;
     private static final Failure NOT_DURABLE = new Failure.Unavailable(
             "the options could not be written to the data directory; the router keeps retrying, but until it is healthy a restart may undo the change");
+    private static final Failure DISPUTED = new Failure.Unavailable(
+            "state.db and options.changes differ, and the router must read its last record before it writes the change; it keeps retrying, but a restart undoes the change");
     private static final Failure NOT_PUBLISHED = new Failure.Unavailable(
             "the options are set, but the router has not published its record yet; it keeps retrying");
 
@@ -89,7 +90,8 @@ public final class RouterOptions {
                 .ifPresent(value -> {
                     loadOptions(value);
                     if (storedValues.isEmpty() || options.equals(databaseOptions)) {
-                        restoreFromFile();
+                        LOG.warn(RESTORED_MESSAGE);
+                        writeOptions(Storage.WriteCallback.NONE);
                     } else {
                         dispute = new Dispute(databaseOptions, databaseOptions);
                     }
@@ -115,16 +117,12 @@ public final class RouterOptions {
         if (result instanceof OperationResult.Found found
                 && found.body() instanceof RouterRecord record
                 && record.options().equals(resolved.storedOptions())) {
-            setOptions(resolved.changedOptions(), unused -> {});
-            publisher.accept(options, unused -> {});
+            options = resolved.changedOptions();
         } else {
-            restoreFromFile();
+            LOG.warn(RESTORED_MESSAGE);
         }
-    }
-
-    private void restoreFromFile() {
-        LOG.warn("state.db has lost a change of the router's options, which is restored from options.changes");
-        writeOptions(Storage.WriteCallback.NONE);
+        publisher.accept(options, unused -> {});
+        setOptions(options, unused -> {});
     }
 
     /** Returns the current options, sorted by name. */
@@ -199,8 +197,11 @@ public final class RouterOptions {
                             () -> completeCalls(
                                     callNumber,
                                     callNumber,
-                                    callNumber <= durableCallNumber ? NOT_PUBLISHED : NOT_DURABLE));
-            if (!writing) {
+                                    dispute != null
+                                            ? DISPUTED
+                                            : callNumber <= durableCallNumber ? NOT_PUBLISHED : NOT_DURABLE));
+            // A write would erase the options in state.db, which may still prove to be the newer ones.
+            if (!writing && dispute == null) {
                 writeAndPublishOptions();
             }
         });

@@ -95,7 +95,7 @@ class UpgradeFaultTest {
         }
     }
 
-    /** Starts the router, changes no option, and returns the options of the record that it publishes. */
+    /** Starts the router, changes no option, and returns its options once its record is saved. */
     private static Map<String, String> publishCurrentOptions(String routerName) throws Exception {
         try (Router router = network.startRouter(routerName)) {
             LoopbackNetwork.waitForResult(

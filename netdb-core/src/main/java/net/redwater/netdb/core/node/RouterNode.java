@@ -232,16 +232,16 @@ public final class RouterNode {
     }
 
     /**
-     * Looks up the record of this router's last run, and repeats a failed lookup for {@code retryMillis}. Call it before {@link #start};
+     * Looks up the record of this router's last run, and repeats a failed lookup if {@code repeatsFailure}. Call it before {@link #start};
      * the first publish waits for its result.
      */
-    public void lookupPreviousRecord(long retryMillis, Consumer<OperationResult> callback) {
+    public void lookupPreviousRecord(boolean repeatsFailure, Consumer<OperationResult> callback) {
         presence.pausePublishing();
-        schedulePreviousRecordLookup(0, environment.clock().getMonotonicMillis() + retryMillis, callback);
+        schedulePreviousRecordLookup(0, repeatsFailure, callback);
     }
 
     private void schedulePreviousRecordLookup(
-            long delayMillis, long deadlineMillis, Consumer<OperationResult> callback) {
+            long delayMillis, boolean repeatsFailure, Consumer<OperationResult> callback) {
         environment
                 .scheduler()
                 .schedule(
@@ -249,8 +249,8 @@ public final class RouterNode {
                         () -> lookupOwnRecord(result -> {
                             boolean failed = result instanceof OperationResult.Unavailable
                                     || result instanceof OperationResult.Busy;
-                            if (failed && environment.clock().getMonotonicMillis() < deadlineMillis) {
-                                schedulePreviousRecordLookup(PREVIOUS_RECORD_RETRY_MILLIS, deadlineMillis, callback);
+                            if (failed && repeatsFailure) {
+                                schedulePreviousRecordLookup(PREVIOUS_RECORD_RETRY_MILLIS, repeatsFailure, callback);
                             } else {
                                 callback.accept(result);
                                 presence.resumePublishing();
