@@ -25,9 +25,9 @@ class Service:
 
 
 def encode_content(record: dict[str, Any]) -> str:
-    """Returns a router's encryption key, or a service's fields in canonical form."""
+    """Returns a router's key and options, or a service's fields, in canonical form."""
     if router := record.get("router"):
-        return json.dumps(router["encryption_key"])
+        return json.dumps([router["encryption_key"], record.get("options")])
     entry_points = [
         (entry["gateway"], entry["tunnel_id"])
         for entry in record.get("entry_points", [])

@@ -92,8 +92,8 @@ def find_max_versions(history: History) -> dict[str, int]:
 
 
 def check_router_record_is_valid(history: History) -> Iterator[Verdict]:
-    """Promise 2: a result has not expired, has the encryption key that most lookups of
-    that router returned, and no version above those that unedited stores hold."""
+    """Promise 2: a result has not expired, has the key and options that most lookups
+    of that router returned, and no version above those that unedited stores hold."""
     results = [lookup for lookup in history.router_lookups if lookup.version]
     contents: dict[str, Counter[str]] = defaultdict(Counter)
     for lookup in results:
