@@ -24,4 +24,5 @@ per retirement that a holder has, so hours with full stores. Once the retirement
 
 **Fix.** The reply to `MIGRATION` carries a page of the peer's retirements in the requester's range. A peer counts as copied only after its last page.
 
-**Cost.** The two messages change. Every holder sends its copy, so a migration also transfers each retirement up to 12 times, at 6 KiB per round trip. Not measured with full stores.
+**Cost.** The two messages change. Every holder sends its copy, so a migration also transfers each retirement up to 12 times, at 6 KiB per round trip. A model tester seeded 9,900 retirements into 8 floodfills on shared cores. They were healthy after 43 s
+instead of 25 s at 2 MB/s, and after 148 s instead of 18 s at 128 KB/s.

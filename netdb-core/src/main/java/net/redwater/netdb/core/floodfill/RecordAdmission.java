@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.stream.LongStream;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordValidator;
@@ -30,16 +31,19 @@ final class RecordAdmission {
 
     SignedRecord admitPublished(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        return requireMatch(routingKey, announcedStamp, validator.validateLive(bytes));
+        SignedRecord record = validator.validateLive(bytes);
+        return requireMatch(
+                announcedStamp, record, history.getRoutingKeys(record).contains(routingKey));
     }
 
     /** Also admits an expired record, which must keep superseding older versions on every replica (R2). */
     SignedRecord admitReplicated(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        SignedRecord record = admitCopied(routingKey, announcedStamp, bytes);
+        SignedRecord record = validator.validateAuthentic(bytes);
         RecordValidator.requireLifetime(
                 record.getHeader(),
                 history.getMaxLifetimeMillis(record.getHeader().type()));
+        requireMatch(announcedStamp, record, history.getRoutingKeys(record).contains(routingKey));
         if (!network.parameters()
                 .isRetained(record.getHeader(), environment.clock().getWallTimeMillis())) {
             throw new InvalidRecordException(RejectionReason.EXPIRED);
@@ -53,25 +57,29 @@ final class RecordAdmission {
      */
     SignedRecord admitCopied(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        return requireMatch(routingKey, announcedStamp, validator.validateAuthentic(bytes));
+        SignedRecord record = validator.validateAuthentic(bytes);
+        return requireMatch(
+                announcedStamp,
+                record,
+                history.getRoutingKeys(record).contains(routingKey) || isKeyOfFormerLifetime(record, routingKey));
     }
 
-    private SignedRecord requireMatch(RoutingKey routingKey, VersionStamp announcedStamp, SignedRecord record)
+    private static SignedRecord requireMatch(VersionStamp announcedStamp, SignedRecord record, boolean hasRoutingKey)
             throws InvalidRecordException {
-        if (announcedStamp.isNewerThan(record.getStamp())
-                || !(history.getRoutingKeys(record).contains(routingKey) || isLiveUnderKey(record, routingKey))) {
+        if (announcedStamp.isNewerThan(record.getStamp()) || !hasRoutingKey) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;
     }
 
-    private boolean isLiveUnderKey(SignedRecord record, RoutingKey routingKey) {
+    /** A record is stored in the epochs up to its own expiry, and in the next one if the version that it replaces reaches that. */
+    private boolean isKeyOfFormerLifetime(SignedRecord record, RoutingKey routingKey) {
         RecordHeader header = record.getHeader();
         EpochSchedule schedule = network.epochSchedule();
-        long rotationCount = schedule.getEpoch(record.getKey(), header.expiresAtMillis())
-                - schedule.getEpoch(record.getKey(), header.publishTimeMillis());
-        return rotationCount < MAX_LIVE_EPOCH_COUNT
-                && network.getRoutingKeys(environment.crypto(), record, header.expiresAtMillis())
-                        .contains(routingKey);
+        long firstEpoch = schedule.getEpoch(record.getKey(), header.publishTimeMillis());
+        return LongStream.rangeClosed(firstEpoch, schedule.getEpoch(record.getKey(), header.expiresAtMillis()) + 1)
+                .limit(MAX_LIVE_EPOCH_COUNT)
+                .anyMatch(epoch -> network.getRoutingKey(environment.crypto(), record.getKey(), epoch)
+                        .equals(routingKey));
     }
 }
