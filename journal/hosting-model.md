@@ -32,6 +32,8 @@ The other excuses follow, and each is a documented limit. The last two were adde
 - A host with an expiring key has superseded a primary with another key.
 - An overtaken change of the list had no lookup.
 
+[A review](replaced-tests.md#a-check-of-the-replacements-since-0f8ccf8b) has since deleted the first two, and narrowed the others.
+
 ## Corrections of the oracle
 
 | It flagged | Why that is right |

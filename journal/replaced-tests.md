@@ -470,3 +470,26 @@ A model that had written none of them read every changed test and checker rule. 
 | `ToleratedClockErrorTest`, floodfills that are ahead | Restored as a second test. Its routers now have the right time before the correction, which it asserts, and still afterwards. |
 | `HostileRelayTest`, two hostile first hops with seeds 1 to 4 | Seeds 1 to 20, with every lookup `FOUND`. The check of the first tunnel at one instant failed with 29 of 800 seeds, so it may fail with 3 of the 20. |
 | `HostileRelayTest`, refusing relays with seeds 1 to 3 | Unchanged. Seeds 4 to 43 pass too. |
+
+## A check of the replacements since `0f8ccf8b`
+
+These were checked by a model that wrote none of the changes. Its own corrections have had no review. A verdict is from reading, unless it names a run.
+
+| Change | Verdict |
+|---|---|
+| Opted-out members may stay listed | Needed: seed 1000411 fails without it. **It was too wide:** one moment with fewer than 3 serving floodfills cancelled the removal for good, even one long past. It now only restarts the wait (`RemovalEstimatorTest`). That seed and 59 others of the membership patterns pass. |
+| `OPTED_OUT` counts as faulty; no admission during a split; a volunteer's removal counts from its admission | Accepted, as the membership protocol states them. The second is wider than before, when only a silent half blocked admissions. |
+| `HostingOracle`: a late call after a pause | **Too wide, and narrowed.** Any pause excused any delay, even a call that never ended. The deadline now moves by the pause's duration. |
+| `HostingOracle`: a deleted record, and a withdrawal without the restriction | **Deleted.** Both now need a lost retirement, which no run has. |
+| `HostingOracle`: concurrent changes, an expiring key, an overtaken change, an unverified clock | **Too wide, and narrowed.** They no longer cover two changes of one live record, a registered standby with another key, or a call without any fault or start. In the seeds 1 to 600 only the pause and, once, the clock were needed. |
+| `stolen-keys`, `RetiredKeyMemoryTest` | Stricter: the save that they required is now forbidden, and the readers' case remains. |
+| `RestoredStateTest`, `UpgradeFaultTest` (bug 160) | Accepted. Both expected failures demanded a result at the start, which no router can have before a lookup. They now wait for it, so **the time until then is untested**. |
+| The history checker and `promise-check` ([changes](narrower-excuses.md)) | Stricter, except that a restored floodfill, or one that was away during the save, is no observer of a rollback. The exceptions for restored tables, wrong seniors and completed calls limit only new checks. |
+| Loss of every disk; a publish after a majority's backward step | Wider than on `0f8ccf8b`, for failed calls only, and forced by the fixes of the false `NOT_FOUND`. |
+| `AttemptQueueTest`, `RestartWithClockOffsetsTest` | Same assertions. The first no longer tests refusals behind a long backlog, and the second accepts a reported clock offset as healthy. |
+| `HostConditionsTest` (bug 65) | Accepted. It drives the move of the socket by hand, and no longer requires a right source address before that move. |
+
+The fixes of the bugs 1, 10 to 13, 17, 29, 33, 35, 37, 45, 52, 69, 103, 105, 120, 190 and 193 were disabled. Their tests then failed, with these exceptions:
+
+- The cases of `ReaderRestrictionTest` for bugs 33 and 35 passed, because withdrawals and retirements now show the restriction too. Each now also runs with erased floodfills, and fails without its fix.
+- `rowWithADamagedRoutingKeyBlocksNoCatchUpOfOtherKeys` fails only if the start's repair of routing keys is disabled too. It no longer covers a peer that offers such a row.

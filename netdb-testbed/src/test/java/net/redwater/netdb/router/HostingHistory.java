@@ -41,7 +41,9 @@ final class HostingHistory {
     final List<Report> reports = new ArrayList<>();
     final List<Lookup> lookups = new ArrayList<>();
     final List<Listing> listings = new ArrayList<>();
+    final List<Moment> starts = new ArrayList<>();
     final List<Moment> pauses = new ArrayList<>();
+    final List<Moment> resumes = new ArrayList<>();
     final List<Fault> faults = new ArrayList<>();
     final List<Long> keyIssueMillis = new ArrayList<>(List.of(0L));
 
@@ -219,6 +221,14 @@ final class HostingHistory {
                 .anyMatch(fault -> (fault.host == host || fault.host < 0)
                         && fault.startMillis <= endMillis
                         && startMillis <= fault.endMillis + FAULT_RECOVERY_MILLIS);
+    }
+
+    /** Returns whether {@code host} can have lacked a verified clock or tunnels after a start, from {@code startMillis} to {@code endMillis}. */
+    boolean isStarting(int host, long startMillis, long endMillis) {
+        return starts.stream()
+                .anyMatch(start -> start.host == host
+                        && start.millis <= endMillis
+                        && startMillis <= start.millis + HostingOrder.CALL_TIMEOUT_MILLIS);
     }
 
     void addLine(long millis, String text) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -35,7 +36,7 @@ final class HostingOracle {
 
     /** The results of calls that are no rejections only because they have changed something, or may have. */
     private static final Pattern INVALID_CHANGE_PATTERN = Pattern.compile(
-            "cannot be (published|withdrawn)|issued after this withdrawal|unverified clock|either record may take effect");
+            "cannot be (published|withdrawn)|issued after this withdrawal|either record may take effect");
 
     enum Rule {
         /** Every call ends within 10 s, without an exception. */
@@ -88,7 +89,7 @@ final class HostingOracle {
         history.reports.forEach(this::checkReport);
         history.lookups.forEach(this::checkLookup);
         history.listings.forEach(this::checkListing);
-        new ReaderOracle(history, parameters, order, this).checkRecords();
+        new ReaderOracle(history, order, this).checkRecords();
         violations.sort(Comparator.comparingLong(Violation::millis));
         return violations;
     }
@@ -199,7 +200,7 @@ final class HostingOracle {
 
     private void checkCall(Call call) {
         Moment end = call.end;
-        long deadlineMillis = call.start.millis() + CALL_TIMEOUT_MILLIS;
+        long deadlineMillis = computeDeadlineMillis(call);
         boolean isOverdue = end != null
                 ? end.millis() > deadlineMillis
                 : history.listings.stream()
@@ -209,11 +210,8 @@ final class HostingOracle {
                                 && moment.millis() > deadlineMillis);
         boolean hasThrown =
                 call.result instanceof Failure failure && failure.message().startsWith(HostingHistory.EXCEPTION_PREFIX);
-        if (isOverdue
-                && history.pauses.stream()
-                        .anyMatch(pause -> call.start.precedes(pause) && pause.millis() <= deadlineMillis)) {
+        if (!isOverdue && end != null && end.millis() > call.start.millis() + CALL_TIMEOUT_MILLIS) {
             countExcuse("a call is late because its router was paused");
-            isOverdue = false;
         }
         checkRule(
                 Rule.CALL_ENDS,
@@ -240,6 +238,21 @@ final class HostingOracle {
         }
     }
 
+    /** Each pause of the router before the deadline postpones it by the pause's duration. */
+    private long computeDeadlineMillis(Call call) {
+        long deadlineMillis = call.start.millis() + CALL_TIMEOUT_MILLIS;
+        for (Moment pause : history.pauses) {
+            if (call.start.precedes(pause) && pause.millis() <= deadlineMillis) {
+                deadlineMillis += history.resumes.stream()
+                        .filter(resume -> pause.precedes(resume) && resume.startCount() == call.start.startCount())
+                        .mapToLong(resume -> resume.millis() - pause.millis())
+                        .findFirst()
+                        .orElse(0);
+            }
+        }
+        return deadlineMillis;
+    }
+
     private void checkSuccess(Call call, Moment end) {
         boolean isOvertaken = streamCallsSince(call, end)
                 .anyMatch(later -> later.id > call.id
@@ -249,14 +262,19 @@ final class HostingOracle {
                                 || call.arguments.standby()));
         if (call.result instanceof Failure failure
                 && failure.message().contains("readers could not be looked up")
-                && streamCallsSince(call, end).count() > 1) {
+                && streamCallsSince(call, end).count() > 1
+                && IntStream.range(0, HostingCluster.HOST_COUNT)
+                        .anyMatch(host -> history.hasFault(host, call.start.millis(), end.millis())
+                                || history.isStarting(host, call.start.millis(), end.millis()))) {
             // docs/guarantees.md: a change of the list needs a lookup. Another host's fault can delay that, since it is
             // also a relay.
             countExcuse("an overtaken change of the list had no lookup");
             return;
         }
         boolean isInvalid = call.result instanceof Failure failure
-                && INVALID_CHANGE_PATTERN.matcher(failure.message()).find();
+                && (INVALID_CHANGE_PATTERN.matcher(failure.message()).find()
+                        || (failure.message().contains("unverified clock")
+                                && history.isStarting(end.host(), call.start.millis(), end.millis())));
         checkRule(
                 Rule.CALL_SUCCEEDS,
                 isOvertaken
@@ -346,16 +364,21 @@ final class HostingOracle {
                 .filter(listing -> listing.moment().millis() >= history.settledMillis && !listing.isHosting())
                 .forEach(listing -> workingHosts.remove(listing.moment().host()));
         OperationResult.Status status = lookup.result().getStatus();
-        List<Integer> hostsOfExpiringKeys = candidates.stream()
+        List<Signature> expiringRecords = candidates.stream()
                 .filter(signature -> signature.expiryMillis
                                 < signature.moment.millis() + parameters.serviceLifetimeMillis() - order.dateErrorMillis
                         && signature.expiryMillis <= lookup.endMillis() + order.dateErrorMillis
                         && signature.moment.millis() > lookup.startMillis() - parameters.serviceLifetimeMillis())
+                .toList();
+        List<Integer> hostsOfExpiringKeys = expiringRecords.stream()
                 .map(signature -> signature.moment.host())
                 .toList();
         // Such a host reports the expiry only at its next publish.
         workingHosts.removeAll(hostsOfExpiringKeys);
-        if (status == OperationResult.Status.NOT_FOUND && !workingHosts.isEmpty() && !hostsOfExpiringKeys.isEmpty()) {
+        if (status == OperationResult.Status.NOT_FOUND
+                && !workingHosts.isEmpty()
+                && !hostsOfExpiringKeys.isEmpty()
+                && workingHosts.stream().noneMatch(host -> isStandbyWithoutExpiringKey(host, expiringRecords))) {
             // docs/services.md: all hosts need the same key file, and a primary replaces another host's record only at
             // its next publish.
             countExcuse("a host with an expiring key has superseded one with another key");
@@ -369,6 +392,17 @@ final class HostingOracle {
                 lookup.endMillis(),
                 () -> "a lookup gives " + status + " without a fault, and these hosts report no rejection: "
                         + workingHosts);
+    }
+
+    /** Such a host must take over before {@code expiringRecords} lapse. */
+    private boolean isStandbyWithoutExpiringKey(int host, List<Signature> expiringRecords) {
+        return history.listings.stream()
+                .filter(listing -> listing.moment().host() == host)
+                .reduce((first, second) -> second)
+                .map(Listing::registration)
+                .filter(call -> call.arguments.standby()
+                        && expiringRecords.stream().noneMatch(signature -> signature.key == call.arguments.key()))
+                .isPresent();
     }
 
     private void checkListing(Listing listing) {

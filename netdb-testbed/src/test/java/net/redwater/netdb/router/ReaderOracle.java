@@ -11,9 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.router.HostingHistory.Call;
 import net.redwater.netdb.router.HostingHistory.Lookup;
 import net.redwater.netdb.router.HostingHistory.Moment;
@@ -23,16 +21,14 @@ import net.redwater.netdb.router.HostingOracle.Rule;
 /** Checks that no record that takes effect has a reader whom its predecessors exclude, unless a call has permitted that. */
 final class ReaderOracle {
     private final HostingHistory history;
-    private final NetworkParameters parameters;
     private final HostingOrder order;
     private final HostingOracle oracle;
 
     /** The readers that a successor of each record may keep. */
     private final Map<Signature, Integer> admittedReaders = new HashMap<>();
 
-    ReaderOracle(HostingHistory history, NetworkParameters parameters, HostingOrder order, HostingOracle oracle) {
+    ReaderOracle(HostingHistory history, HostingOrder order, HostingOracle oracle) {
         this.history = history;
-        this.parameters = parameters;
         this.order = order;
         this.oracle = oracle;
     }
@@ -149,10 +145,10 @@ final class ReaderOracle {
         if ((readers & ~inheritedReaders) == 0 || (call != null && hasPermission(signature, call))) {
             admittedReaders.put(signature, readers);
         } else {
-            Optional<String> limit = findLimit(signature, predecessors);
-            admittedReaders.put(signature, limit.isPresent() ? readers : readers & inheritedReaders);
-            if (effectMillis != NEVER) {
-                limit.ifPresent(oracle::countExcuse);
+            boolean isExcused = isConcurrentChange(signature, predecessors);
+            admittedReaders.put(signature, isExcused ? readers : readers & inheritedReaders);
+            if (isExcused && effectMillis != NEVER) {
+                oracle.countExcuse("two hosts change the list or the key at once");
             }
         }
         if (call != null && effectMillis != NEVER) {
@@ -181,43 +177,40 @@ final class ReaderOracle {
                                 && saved.moment.writeLossCount() == signature.moment.writeLossCount()));
     }
 
-    /** Returns the entry of "What a host cannot know" in docs/services.md that applies to {@code signature}. */
-    private Optional<String> findLimit(Signature signature, List<Signature> predecessors) {
+    /**
+     * Returns whether "What a host cannot know" in docs/services.md permits {@code signature} to replace another host's concurrent change.
+     * Its other entries need a lost retirement, which no run has.
+     */
+    private boolean isConcurrentChange(Signature signature, List<Signature> predecessors) {
         Moment moment = signature.moment;
-        if (signature.call == null) {
-            return signature.record.getBody().length == 0 && !hasSavedRestriction(moment)
-                    ? Optional.of("a withdrawal by a router that has not seen the restriction")
-                    : Optional.empty();
-        }
-        List<Signature> others = predecessors.stream()
-                .filter(other -> other.moment.host() != moment.host())
-                .toList();
-        long deletionMillis = 2 * parameters.maxClockSkewMillis() - order.dateErrorMillis;
-        if (others.stream()
-                .anyMatch(other -> other.moment.millis() + parameters.serviceLifetimeMillis() + deletionMillis
-                        <= moment.millis())) {
-            return Optional.of("the network has deleted another host's narrower record");
-        }
-        return !isRenewal(signature)
-                        && others.stream()
-                                .anyMatch(other -> order.getSaveMillis(other) >= moment.millis() - CALL_TIMEOUT_MILLIS
-                                        && order.getSaveMillis(other) != NEVER)
-                ? Optional.of("two hosts change the list or the key at once")
-                : Optional.empty();
+        return signature.call != null
+                && !isRenewal(signature)
+                && predecessors.stream()
+                        .anyMatch(other -> other.moment.host() != moment.host()
+                                && order.getSaveMillis(other) >= moment.millis() - CALL_TIMEOUT_MILLIS
+                                && order.getSaveMillis(other) != NEVER
+                                && !areChangesOfOneRecord(signature, other));
     }
 
-    /** Returns whether the last record that the host has saved before {@code moment} is restricted, and no other host has saved a public one since. */
-    private boolean hasSavedRestriction(Moment moment) {
-        boolean isRestricted = false;
-        for (Signature signature : history.signatures) {
-            if (signature.call != null && signature.countCopies(moment.millis()) > 0) {
-                isRestricted = signature.call.arguments.readers() != ALL_READERS
-                        && (isRestricted
-                                || (signature.moment.precedes(moment)
-                                        && signature.moment.writeLossCount() == moment.writeLossCount()
-                                        && order.getSaveMillis(signature) < moment.millis()));
-            }
+    /** Returns whether both have the key of one live record, which was the only one that their lookups could show, and neither host had a fault. */
+    private boolean areChangesOfOneRecord(Signature first, Signature second) {
+        long startMillis = Math.min(first.moment.millis(), second.moment.millis()) - CALL_TIMEOUT_MILLIS;
+        long endMillis = Math.max(first.moment.millis(), second.moment.millis());
+        List<Signature> bases = order.listCandidates(startMillis, startMillis);
+        if (bases.size() != 1 || first.call == null || second.call == null) {
+            return false;
         }
-        return isRestricted;
+        Signature base = bases.get(0);
+        return base.call != null
+                && base.key == first.key
+                && base.key == second.key
+                && base.expiryMillis > endMillis + order.dateErrorMillis
+                && order.getSaveMillis(base) < startMillis
+                && !history.hasFault(first.moment.host(), startMillis, endMillis)
+                && !history.hasFault(second.moment.host(), startMillis, endMillis)
+                && history.signatures.stream()
+                        .filter(other ->
+                                other.moment.millis() > base.moment.millis() && other.moment.millis() <= endMillis)
+                        .allMatch(other -> first.call.equals(other.call) || second.call.equals(other.call));
     }
 }

@@ -102,6 +102,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
     void resumeRouter() {
         if (isRunning() && !isActive()) {
             addLine("resumes");
+            history.resumes.add(createMoment());
             getRouter().setSystemSuspended(false);
         }
     }
@@ -111,6 +112,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
         crashRouter();
         startCount++;
         addLine("starts");
+        history.starts.add(createMoment());
         getRouter().start();
         process = new HostProcess(getRouter().getNode(), Objects.requireNonNull(environment));
         process.registry.start();

@@ -71,8 +71,9 @@ final class RemovalEstimator {
                 // A volunteer that falls silent before its admission may be listed first.
                 long listedMicros =
                         Math.max(outage.fromMicros(), router.admission().untilMicros());
-                long latestMicros = findLatestRemovalTime(new Period(listedMicros, outage.untilMicros()));
-                if (latestMicros < outage.untilMicros() && !mayBeRetained(router, outage)) {
+                long latestMicros = Period.findEndOfWait(
+                        listedMicros, MAX_REMOVAL_DELAY_MICROS, listRemovalInterruptions(router, outage));
+                if (latestMicros < outage.untilMicros()) {
                     certain.add(new Period(latestMicros, readmission.fromMicros()));
                 }
             }
@@ -90,11 +91,13 @@ final class RemovalEstimator {
     }
 
     /** While fewer than 3 others serve, members that have opted out may stay listed: to keep a table of 3, or because all are cut off. */
-    private boolean mayBeRetained(RouterTimeline router, Period outage) {
-        return router.hasFault(fault -> fault.kind() == FaultInterval.Kind.OPTED_OUT
-                        && fault.overlaps(outage.fromMicros(), outage.untilMicros()))
-                && smallTablePeriods.stream()
-                        .anyMatch(period -> period.overlaps(outage.fromMicros(), outage.untilMicros()));
+    private List<Period> listRemovalInterruptions(RouterTimeline router, Period outage) {
+        boolean hasOptedOut = router.hasFault(fault -> fault.kind() == FaultInterval.Kind.OPTED_OUT
+                && fault.overlaps(outage.fromMicros(), outage.untilMicros()));
+        return hasOptedOut
+                ? Stream.concat(massOutages.stream(), smallTablePeriods.stream())
+                        .toList()
+                : massOutages;
     }
 
     private boolean isRemovalForbidden(Period outage) {

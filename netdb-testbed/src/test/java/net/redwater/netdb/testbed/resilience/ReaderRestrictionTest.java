@@ -97,28 +97,41 @@ class ReaderRestrictionTest {
         assertPublished(secondHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
     }
 
-    @Test
-    void failedWideningLeavesTheRestriction() {
+    @ParameterizedTest(name = "the floodfills lose their disks: {0}")
+    @ValueSource(booleans = {false, true})
+    void failedWideningLeavesTheRestriction(boolean areDisksLost) {
         assertPublished(firstHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
         assertThat(network.awaitResult(firstHost.getPublisher(master)::withdraw))
                 .isInstanceOf(OperationResult.Saved.class);
         droppingStores = true;
         assertThat(firstHost.publish(master, publicRecord)).isInstanceOf(OperationResult.Unavailable.class);
         droppingStores = false;
+        if (areDisksLost) {
+            eraseFloodfillDisks();
+        }
 
         assertThat(publish(firstHost, master, publicRecord)).isEqualTo(WIDENED);
     }
 
-    @Test
-    void removalByALowerVersionAfterALapseOutlastsARestart() {
+    @ParameterizedTest(name = "the floodfills lose their disks: {0}")
+    @ValueSource(booleans = {false, true})
+    void removalByALowerVersionAfterALapseOutlastsARestart(boolean areDisksLost) {
         assertPublished(firstHost, delegate(), restrictTo(0, 1), ReaderPolicy.KEEP_RESTRICTION);
         network.advanceTime(2 * LIFETIME_MILLIS);
+        if (areDisksLost) {
+            // Otherwise the master key finds the retirement, and signs a higher version.
+            eraseFloodfillDisks();
+        }
         assertPublished(secondHost, master, restrictTo(0), ReaderPolicy.KEEP_RESTRICTION);
         assertThat(publish(firstHost, master, restrictTo(0, 1))).isEqualTo(WIDENED);
         network.advanceTime(2 * LIFETIME_MILLIS);
         firstHost.crash();
         firstHost.start();
-        network.runUntilHealthy();
+        if (areDisksLost) {
+            eraseFloodfillDisks();
+        } else {
+            network.runUntilHealthy();
+        }
 
         assertThat(publish(firstHost, master, restrictTo(0, 1))).isEqualTo(WIDENED);
     }
@@ -244,6 +257,14 @@ class ReaderRestrictionTest {
 
         network.advanceTime(10_000);
         assertThat(findReaders()).isEmpty();
+    }
+
+    /** Afterwards no lookup shows a withdrawal or a retirement, so only a host's own state has the restriction. */
+    private void eraseFloodfillDisks() {
+        List<SimulatedRouter> floodfills = network.getRouters().subList(0, 12);
+        floodfills.forEach(SimulatedRouter::eraseDisk);
+        floodfills.forEach(SimulatedRouter::start);
+        network.advanceTime(2 * LIFETIME_MILLIS);
     }
 
     private ServiceIdentity delegate() {
