@@ -66,9 +66,17 @@ class HostileRelayTest {
                 .subList(0, 2)
                 .forEach(replica -> replica.getMisbehavior().setFloodfillMode(MisbehaviorMode.MIXED));
 
-        startLookups(30, 1_000);
+        Set<RecordKey> preferredKeys = new HashSet<>();
+        for (int count = 0; count < 30; count++) {
+            startLookups(1, 1_000);
+            preferredKeys.add(getFirstHopKeys(pool).get(0));
+        }
         network.advanceTime(DirectoryAssertions.OPERATION_TIMEOUT_MILLIS);
+        preferredKeys.add(getFirstHopKeys(pool).get(0));
 
+        assertThat(preferredKeys)
+                .as("preferred first hops with seed %d", seed)
+                .anyMatch(key -> !hostileKeys.contains(key));
         assertThat(statuses).as("lookups with seed %d", seed).hasSize(30).containsOnly(OperationResult.Status.FOUND);
         return hostileKeys.contains(getFirstHopKeys(pool).get(0));
     }
