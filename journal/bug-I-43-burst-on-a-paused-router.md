@@ -24,7 +24,7 @@ The earlier suspicion, a first build through a stopped relay, costs a new router
 **Fix.** `PermitRateLimit` spreads a window of over 16 permits over its round trip. Pressure suspends slow start only on a router whose queue has stood for seconds.
 Slow start quadruples while the backlog exceeds 10 windows. Refusals have the same effect as before.
 
-**Tests.** `LookupBurstTest.burstIsFoundOnASlowProcessorJustAfterItsStart`, where 774 of 4,000 failed before, and four tests in `AttemptQueueTest`.
+**Tests.** `LookupBurstTest.burstIsFoundOnASlowProcessorJustAfterItsStart`, where 774 of 4,000 failed before, and five tests in `AttemptQueueTest`.
 
 **Cost.** At 8 times the load of `ProcessorOverloadTest`, the median success takes about 1.4 s instead of 1.3, at the same goodput.
 
@@ -39,4 +39,5 @@ two thirds of the time, 5 of 8 bursts still have 54 to 553 failures, where 7 of 
 | Spreading alone, at 2 windows per shortest round trip | That rate exceeds what a slow reader handles, so the batches formed again. |
 | No decrease unless the queue has stood for a whole round trip | Batches of over 1,000 blocked the loop for seconds, and the other identity's median doubled. |
 | The rate counts every permit | A publish that waits for a later one takes and returns a permit every 100 ms. That used up the rate, and delayed real attempts: 1 publish failed in 16 runs of overlapping publishes. Only sent attempts count now. |
+| Every response is a sample of the round trip | One that spanned a clock step of an hour, which counts as a suspend, held back that identity's attempts: 6 lookups failed in seed 3002476. Samples over 5 s are ignored. |
 | Pressure never suspends slow start | The best for bursts, but `ProcessorOverloadTest`'s median rose to 1,655 ms, above its limit of 1,500. |

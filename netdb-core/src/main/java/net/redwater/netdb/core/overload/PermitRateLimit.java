@@ -16,6 +16,9 @@ final class PermitRateLimit {
 
     private static final double ROUND_TRIP_GAIN = 1.0 / 8;
 
+    /** A longer sample measures a pause or a suspend, and would hold back every attempt that could correct it. */
+    private static final long MAX_SAMPLE_MILLIS = 5000;
+
     /** 0 until the first response. */
     private double roundTripMillis;
 
@@ -25,6 +28,9 @@ final class PermitRateLimit {
     private long updatedAtMillis;
 
     void recordRoundTrip(long sampleMillis) {
+        if (sampleMillis > MAX_SAMPLE_MILLIS) {
+            return;
+        }
         roundTripMillis += (roundTripMillis == 0 ? 1 : ROUND_TRIP_GAIN) * ((double) sampleMillis - roundTripMillis);
     }
 

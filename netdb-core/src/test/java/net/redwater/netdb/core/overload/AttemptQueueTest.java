@@ -93,6 +93,22 @@ class AttemptQueueTest {
         assertThat(submitTicket(lane, AttemptQueue.Rank.PUBLISH).hasWaited()).isFalse();
     }
 
+    @Test
+    void responseThatSpansASuspendDelaysNoLaterAttempt() {
+        AttemptQueue.Ticket answered = submitTicket(lane, AttemptQueue.Rank.LOOKUP);
+        network.getScheduler().advanceTime(3_600_000);
+        answered.recordResponse(0);
+        answered.release();
+
+        for (int index = 0; index < 100; index++) {
+            AttemptQueue.Ticket ticket = submitTicket(lane, AttemptQueue.Rank.LOOKUP);
+            assertThat(ticket.hasWaited()).as("attempt %d", index).isFalse();
+            ticket.recordAttempt();
+            network.getScheduler().advanceTime(300);
+            ticket.release();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 256", "true, 136"})
     void pressureSuspendsSlowStartOnlyOnAnOverloadedRouter(boolean isOverloaded, int expectedSize) {
