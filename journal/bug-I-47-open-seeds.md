@@ -19,4 +19,4 @@
 With a lifetime of 22 s, which is shorter than those offsets, the last situation also gave false `NOT_FOUND` and `REJECTED` results in 9 of 16 runs. They are not traced.
 
 **What this shows.** The runs without a violation include failed calls that the checker excuses. The original failures were far rarer than 1 in 16, so these runs do not show that their causes are gone.
-1,600 fresh random scenarios from seed 3,000,000 had no failed call that the checker reports.
+Of 2,500 fresh random scenarios from seed 3,000,000, one had failed calls that the checker reports. Its cause was in [the fix of I-43](bug-I-43-burst-on-a-paused-router.md), and is corrected.

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Models a router that sends as fast as the estimate allows, through a link with a tail-drop queue of 1 s. */
@@ -16,7 +17,7 @@ class UplinkRateEstimatorTest {
     private static final int PEER_COUNT = 40;
 
     private final UplinkRateEstimator estimator = new UplinkRateEstimator(LIMIT_BYTES_PER_MILLI, 0);
-    private final SplittableRandom random = new SplittableRandom(1);
+    private SplittableRandom random = new SplittableRandom(1);
     private final Queue<Reply> replies = new PriorityQueue<>(Comparator.comparingLong(Reply::arrivalMillis));
     private IntUnaryOperator extraDelayMillisByPeer = peerIndex -> 0;
     private long nowMillis;
@@ -34,7 +35,17 @@ class UplinkRateEstimatorTest {
         Result result = runLoad(200, 64, 60_000);
 
         assertThat(result.utilization()).isGreaterThan(0.85);
-        assertThat(result.maxQueueMillis()).isLessThan(500);
+        assertThat(result.maxQueueMillis()).as("longest queue").isLessThan(500);
+    }
+
+    @Test
+    @KnownIssue(bug = "I-84", failure = "longest queue")
+    void slowLinkHasAShortQueueWithEverySeed() {
+        for (long seed = 1; seed <= 200; seed++) {
+            UplinkRateEstimatorTest run = new UplinkRateEstimatorTest();
+            run.random = new SplittableRandom(seed);
+            run.slowLinkStaysBusyWithAShortQueue();
+        }
     }
 
     @Test
