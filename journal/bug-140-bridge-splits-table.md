@@ -30,16 +30,16 @@ so a poll that shows such a removal is repeated at once. Asking for agreement be
 
 **Cost.** Up to 50 requests a second from each floodfill of a minority.
 
-**Not covered.** The side stops only when its bridges have polled, which no timer bounds. `SplitModel` also finds a stale read without its assumption `BRIDGE_MISSES_NO_SAVE`:
-the publisher's side has gained a member, and a bridge that lost the flood completes a read in the old table. No floodfill knows which members are bridges.
+## A bridge that polls late or misses a store
 
-Both reproduce in `OutdatedTableTest`, as a `NOT_FOUND` for a saved record, and are expected to fail:
+The side stopped only when its bridges had polled, which no timer bounds. And if the publisher's side had gained a member, a bridge that lost the flood completed a read in the old table. Both gave a `NOT_FOUND` for a saved record in a simulation.
 
-| Test | Steps | Best design, not built |
+| Case | Fix | Test in `OutdatedTableTest` |
 |---|---|---|
-| `removedSideWhoseBridgePollsLateMissesNoSave` | 8 of 13 floodfills remove 4, and the bridge's polls of the 8 are lost. With those polls, the lookup is `UNAVAILABLE`. | The [removal in two phases](bug-21-returning-majority.md#removals-in-stages), which the bridge would have to confirm. |
-| `bridgeThatMissedAStoreCompletesNoReadInTheOldTable` | Sides of 4 and 4, of which one gains 4 volunteers. The bridge misses a store and does not reconcile. | During a split, a save must also be one in the common table. |
+| Late poll | The [removal in two phases](bug-21-returning-majority.md#floodfills-that-stop-just-before-a-removal). A bridge prepares nothing, so 8 of 13 do not remove 4 before those have lost their lease. That replaces `ListingMonitor`. | `removedSideWhoseBridgePollsLateMissesNoSave` |
+| Missed store | Votes state the start of a split, and publishers count the common table as a write table. | `bridgeThatMissedAStoreCompletesNoReadInTheOldTable` |
 
-The second is narrow. In the first attempts the lookups succeeded, because tunnels crossed the bridge, or it had reconciled before the publish returned.
-Its design takes one condition in `Placement.isHandoverUnsafe`: members that were established during the split refuse every store in the groups that they have joined. It was not applied, because 3 such members and 2 silent ones
-in a group would fail publishes inside the availability promise, also after plain crashes. Publishers that count the common table as a second write table would not have that cost, but must learn it from the votes.
+Making newcomers refuse every store during a split was not built: 3 of them and 2 silent members in a group would fail publishes inside the availability promise.
+Both tests required a save that is now refused, and take either a failed publish or a failed lookup. `SplitTest.sideThatReachesAThirdThroughBridgesStopsAnsweringBeforeItsRemoval` replaces the test of `ListingMonitor`.
+
+**Cost.** A vote flag, and 8 bytes in votes during a split. A bridged side of under a third is removed after the longest retention instead of a minute, and the keys of which it has half a group cannot be saved meanwhile.

@@ -27,10 +27,16 @@ have happened already, so it stops answering at once. Removing under a third of 
 In seed 1000411 a partition separated all 4 serving floodfills from most of 16 opted-out ones during their removal, and the table kept 15 members. The checker took all 16 for removed, and reported
 records missing on a floodfill that need not hold them. It now counts no such removal as certain while fewer than 3 floodfills serve. The first guess, that only 3 had been kept, was wrong.
 
-**Not covered.** Members that have not opted out miss the removal too, and are a third of their kind on the side of the opted-out ones.
+## Serving members that miss the removal too
 
-`OutdatedTableTest.servingMembersThatMissTheRemovalOfOptOutsDenyNoSave` is expected to fail. Of 12 floodfills, 6 opt out, and 2 others restart with them 45 s later. The remaining 4 remove the 6, and are
-separated from all 8. 48 of 48 saves were `NOT_FOUND` in the table of 12.
+Of 12 floodfills, 6 opt out, and 2 others restart with them 45 s later. The remaining 4 remove the 6, and are separated from all 8. 48 of 48 saves were `NOT_FOUND` in the table of 12.
 
-The 8 see what they would if the 4 had crashed before the removal, so a lower threshold would stop lookups after such crashes. The best design is the
-[removal in two phases](bug-21-returning-majority.md#removals-in-stages), which was not built: opted-out members reply, so they can confirm their own removal.
+**Fix.** The [removal in two phases](bug-21-returning-majority.md#floodfills-that-stop-just-before-a-removal), which opted-out members confirm too. It replaces the cut-off above: a side knows from its own disks whether a removal is possible.
+So lookups no longer fail when the others crash before the removal, and promise 1 has no exception for that.
+
+**Tests.** `OutdatedTableTest.servingMembersThatMissTheRemovalOfOptOutsDenyNoSave`; `RemovalAgreementTest.optedOutFloodfillsThatMissTheirRemovalStopServing` and `optedOutFloodfillsKeepServingIfTheOthersCrashBeforeTheRemoval`.
+
+**Cost.** An opted-out floodfill counts its table every 20 s. If the others crash in the seconds in which the removal is prepared, it stops serving, as if the removal had been made.
+
+In seed 7100095, 4 of 7 opted-out members were removed in one slot. A partition then silenced 5 of the remaining 13, which blocks the rest. The checker still counted 5 of 17, and took all 7 for removed.
+It now allows for opted-out members that may be gone.

@@ -37,13 +37,43 @@ None of these was built.
 
 **Cost.** A new message. After a restart of the network with many floodfills missing, each floodfill that finds no fresh votes asks at least a third of the table. Members save their roster after each 2% of removals.
 
-**Not covered.** Floodfills that stop in the seconds before a removal, or are restored to a time before it, still list the removed ones. If they make up the third, the old table can be confirmed.
-Their disks and datagrams are then those of a third of the floodfills that lost power together, which promise 1 covers.
+## Floodfills that stop just before a removal
 
-`OutdatedTableTest.floodfillsThatStoppedJustBeforeARemovalConfirmNoOldTable` is expected to fail. Of 12 floodfills, 3 crash, 2 more 1 s before that removal, and 2 later. All 7 return behind
-a partition, and 5 confirm the table of 12. After a service retention, 12 of 12 new saves were `NOT_FOUND` there. If the 2 crash 3 s after the removal, all 12 lookups are `UNAVAILABLE`.
+Of 12 floodfills, 3 crash, 2 more 1 s before that removal, and 2 later. All 7 return behind a partition, and 5 confirm the table of 12. After a service retention, 12 of 12 new saves were `NOT_FOUND` there.
+The removal of a lost third had the same gap: a member agreed to it, and stopped before making it.
 
-**Best design, not built: a removal in two phases.** A floodfill first stores that it will remove a member, and from then on answers `CHECK_LISTING` for it with no. It removes the member only once over
-two thirds of the table, opted-out members included, have confirmed such a row. Those that still list the member are then under a third, whenever they stopped. This would also close the remainders
-of [bug 146](bug-146-opt-outs-keep-old-table.md) and the late poll of [bug 140](bug-140-bridge-splits-table.md), but not the case of restored disks. It needs a message, an fsync per removal, a way to withdraw the row, and a sample in large tables.
-Liars could refuse to confirm, so a member that refuses for long must count as silent.
+**Cause.** A floodfill removed a member if over two thirds of the table had not failed a probe yet. None of those had promised anything.
+
+**Fix.** A removal has [two phases](../docs/protocol/membership.md#agreement). Each floodfill stores the removals that its own probes make due (`PreparedRemovals`), and makes one only when over two thirds have stored it
+(`RemovalAgreement`). A floodfill that may have been removed serves only while a third vouch for it (`ReplicaLease`). The two sets intersect, whenever their members stop. The same mechanism closes
+[bug 146](bug-146-opt-outs-keep-old-table.md) and the late poll of [bug 140](bug-140-bridge-splits-table.md).
+
+| Option | Why not |
+|---|---|
+| Remove first, and undo it if too few follow | A member that has confirmed and then undoes it lists the removed one again. |
+| Prepare on request | A liar could stop any member. |
+| Fail the polls of a member for which too few vouch | It is a reader too, and would fail lookups inside promise 1. |
+| A message of its own for the vouching | Earlier releases do not answer it, so the first upgraded floodfill would not serve. They do answer a longer `PROBE`. |
+
+None of these was built. Two mistakes were:
+
+- A sample decided every count. A minority of 20 of 41 repeated its count until one succeeded, and renewed its lease. Only a first count may be a sample now.
+- Only floodfills that were not isolated prepared. 19 of 60 were then not removed in 110 s, because all 41 must prepare in one slot.
+
+**Tests.** `RemovalAgreementTest`, `OutdatedTableTest.floodfillsThatStoppedJustBeforeARemovalConfirmNoOldTable`, and `SplitModel`, which no longer assumes that a bridge polls or gets a store.
+The test in `OutdatedTableTest` required the removal that is now refused, and takes either a failed publish or a failed lookup.
+
+**Cost.** A message, a row and an fsync per removal, and 10 to 50 requests per floodfill in a table of 200. A removal is a round trip later, and waits while a third of the table has run for under 30 s.
+A restarted floodfill answers a round trip later. Liars, or floodfills of earlier releases, that make a third with the silent members delay a removal by the longest retention: 3 liars of 10 do, and 20 of 100 do not.
+
+## Still open
+
+Two histories give the floodfills of one side the same disks and datagrams:
+
+1. 3 of 12 floodfills crash, and 2 more a few seconds later. Those 5 return with 2 others, behind a partition. Nobody was removed.
+2. 3 of 12 crash and are removed. 2 others are restored to a time before that, and return with the 3 and 2 others behind a partition.
+
+The 5 have the same disks in both. The 2 others report the removal in 2, but so can 2 liars in 1, where promise 1 demands answers. `RemovalAgreementTest.removedFloodfillsDoNotServeBesideMembersThatAreRestoredToBeforeTheRemoval` is expected to fail.
+
+By reading, a second case remains, which no test shows. Members that miss a removal, and are removed in the next, can get their third from the floodfills of both removals if all return behind one partition.
+4 of them make a read. Closing it needs votes that name the removals which the voter knows, or numbered rosters.

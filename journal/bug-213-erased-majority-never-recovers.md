@@ -15,4 +15,9 @@ In a simulation of 900 s, tables of 9 and 15 did not recover with 1 or 2 intact 
 **Cause,** from reading. The founders restore the intact floodfill's backup, and poll its members. The erased volunteers vote for the founders' roster, which `RosterPoll.isCounted` ignores, so no poll has a majority or 3 fresh votes.
 Those volunteers poll only the founders, which vote *erased* until a poll of theirs succeeds, and such votes give no first table.
 
-**Test.** `ErasedMajorityTest.networkRecoversWithOneIntactFloodfill`, expected to fail. `networkRecoversWithThreeIntactFloodfills` is its control.
+**Fix.** An erased volunteer restores the roster for which its seeds have voted *erased* for 5 s, if it is listed there (`LocalRoster.offerRestoredRoster`). Its vote then counts in the founders' polls.
+Counting its vote for the founders' roster toward the majority was not built: with those abstentions, one liar would choose the roster.
+
+**Test.** `ErasedMajorityTest.networkRecoversWithFewIntactFloodfills`. Tables of 9 to 25 recover within 30 s. The script exits with 0.
+
+**Cost.** None in formats. With one intact floodfill of 40 or 100, its backup arrived after the founders had formed a table, and the simulated network took 3 to 4 minutes to list everyone again.

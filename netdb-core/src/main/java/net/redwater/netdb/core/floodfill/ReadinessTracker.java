@@ -141,7 +141,7 @@ final class ReadinessTracker {
 
     /** Returns how an answer for {@code routingKey} with {@code record} counts. */
     Readiness getReadiness(RoutingKey routingKey, @Nullable SignedRecord record) {
-        if (!membership.isReadable()) {
+        if (!membership.mayAnswer()) {
             return Readiness.NONE;
         }
         if (!isDiskUsable()) {
@@ -200,6 +200,9 @@ final class ReadinessTracker {
     @Nullable
     String findProblem() {
         ReplicaRange range = placement.getRange(membership.getTable());
+        if (!range.isEmpty() && membership.isReadable() && !membership.mayAnswer()) {
+            return "This floodfill is catching up: fewer than a third of the floodfills have confirmed that they keep it in the table.";
+        }
         if (!range.isEmpty() && !migration.isFinished()) {
             return "This floodfill is catching up: the network file has changed the routing keys, so it copies from all floodfills.";
         }

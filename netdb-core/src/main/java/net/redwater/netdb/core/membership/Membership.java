@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import net.redwater.netdb.core.membership.poll.RosterServer;
 import net.redwater.netdb.core.membership.probe.ClockVerifier;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
 import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
@@ -122,6 +124,7 @@ public final class Membership implements MembershipView, RequestHandler {
         server = new RosterServer(
                 context,
                 local,
+                splitState,
                 hotKeyRegistry,
                 clockHistory,
                 backupIssuer::getGrowthMemory,
@@ -162,9 +165,14 @@ public final class Membership implements MembershipView, RequestHandler {
         local.recordRestart();
     }
 
-    /** Declares that this floodfill's last table before the start had at least {@code minTableSize} members, which a lost roster does not show. */
-    public void recordFormerTableSize(int minTableSize) {
-        local.recordFormerTableSize(minTableSize);
+    /**
+     * Declares that this floodfill's last table before the start had at least {@code minTableSize} members, which a lost roster does not
+     * show. It was in use until about the wall time {@code lastUseMillis}, if that is known.
+     */
+    public void recordFormerTableSize(int minTableSize, OptionalLong lastUseMillis) {
+        if (!backupIssuer.haveLaterMembersLeftSince(lastUseMillis) && local.recordFormerTableSize(minTableSize)) {
+            handleRosterRestore();
+        }
     }
 
     /** Tells the routers that poll this one that it has restarted with an empty record store. */
@@ -357,7 +365,14 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public boolean isRemovalUnsettled() {
-        return local.isRemovalPossible() || local.isRemovalRecent();
+        return local.isRemovalPossible()
+                || local.isRemovalRecent()
+                || (maintainer != null && !maintainer.mayAcknowledge());
+    }
+
+    @Override
+    public boolean mayAnswer() {
+        return isReadable() && (maintainer == null || maintainer.mayAnswer());
     }
 
     @Override
@@ -399,14 +414,16 @@ public final class Membership implements MembershipView, RequestHandler {
             case GET_MANIFEST -> server.handleManifestRequest(request, reader);
             case GET_PAGE -> server.handlePageRequest(request, reader);
             case CHECK_LISTING -> server.handleListingCheck(request, reader);
-            case PROBE -> handleProbe(request);
+            case PROBE -> handleProbe(request, reader);
             case HOT_KEY -> hotKeyRegistry.handleNotice(request, reader);
             case SYNC_BACKUP -> backupIssuer.handleRequest(request, reader);
+            case REPORT_ROSTER_LOSS -> handleRosterLossReport(request);
             case GET_GOSSIP ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleGossipRequest(request));
             case GET_ANNOUNCEMENTS ->
                 dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
             case CHECK_LOSS -> dispatchToMaintainer(request, active -> active.handleLossCheck(request, reader));
+            case CHECK_REMOVAL -> dispatchToMaintainer(request, active -> active.handleRemovalCheck(request, reader));
             case GET_AGE -> dispatchToMaintainer(request, active -> active.handleAgeQuery(request, reader));
             case GET_FORMER_MEMBERS ->
                 dispatchToMaintainer(request, active -> active.handleFormerMembersRequest(request, reader));
@@ -417,7 +434,11 @@ public final class Membership implements MembershipView, RequestHandler {
         }
     }
 
-    private void handleProbe(IncomingRequest request) {
+    private void handleProbe(IncomingRequest request, ByteReader reader) {
+        if (reader.getRemaining() > 0 && !isRetained(reader.readLong())) {
+            QuorumProbe.sendReply(request, false);
+            return;
+        }
         long gossipChecksum = maintainer == null ? 0 : maintainer.getGossip().getChecksum();
         // A floodfill with other settings serves no key, so it asks to be removed.
         ProbeReply reply = new ProbeReply(
@@ -427,6 +448,20 @@ public final class Membership implements MembershipView, RequestHandler {
                 enrollment.getClaimedId(),
                 gossipChecksum);
         request.reply(reply.encode(), null);
+    }
+
+    /** Returns whether this floodfill vouches for the member at {@code position} (R15). */
+    private boolean isRetained(long position) {
+        return local.getRoster().findMember(position) != null
+                && (maintainer == null || !maintainer.isRemovalSuspected(position));
+    }
+
+    private void handleRosterLossReport(IncomingRequest request) {
+        Endpoint source = request.getSource();
+        if (source != null) {
+            local.recordErasedVolunteer(source);
+        }
+        request.reply(MembershipMessage.EMPTY_PAYLOAD, null);
     }
 
     private void dispatchToMaintainer(IncomingRequest request, Consumer<RosterMaintainer> handler) {
@@ -455,8 +490,21 @@ public final class Membership implements MembershipView, RequestHandler {
             // After a pause the expiry timer may not have run yet, and listeners must see both transitions.
             notifyListeners();
             RosterDelta adopted = maintainer != null && isMaintaining() ? maintainer.filterPollResult(delta) : delta;
+            if (local.isReturning()
+                    && (maintainer != null
+                            || local.computeRoster(adopted).findMember(context.getOwnPosition()) != null)) {
+                getOrCreateMaintainer().recordReturn();
+            }
             local.applyPollResult(
                     adopted, result.ownEntryDisputed(), result.freshlyConfirmed(), result.startMonotonicMillis());
+            long splitStartMillis = result.availability().splitStartMillis();
+            if (splitStartMillis != SplitState.NOT_SPLIT) {
+                timeline.retainTable(local.getRoster(), splitState.getCommonTable(local.getRoster(), splitStartMillis));
+                Member ownEntry = local.getRoster().findMember(context.getOwnPosition());
+                if (ownEntry != null && ownEntry.activationMillis() > splitStartMillis && isMaintaining()) {
+                    splitState.adoptStart(splitStartMillis);
+                }
+            }
             otherSettings = null;
             reconcileState();
             if (result.availability().laterMembersLeft()) {
@@ -472,6 +520,12 @@ public final class Membership implements MembershipView, RequestHandler {
         }
         if (result.availability().otherSettings() != null) {
             otherSettings = result.availability().otherSettings();
+        }
+        if (local.isErased()
+                && local.lacksTable()
+                && enrollment.isOptedIn()
+                && result.availability().anyReplied()) {
+            backupHolder.reportRosterLoss();
         }
         if (maintainer != null && local.isCutOff() && result.availability().majorityReplied()) {
             maintainer.expediteProbes();

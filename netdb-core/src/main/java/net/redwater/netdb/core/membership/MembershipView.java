@@ -91,6 +91,11 @@ public interface MembershipView {
         return false;
     }
 
+    /** Returns whether this floodfill's answers may count. They do not while most of its table may have agreed to remove it (R15). */
+    default boolean mayAnswer() {
+        return isReadable();
+    }
+
     /** Returns the contact that the candidate at {@code position} has proven, if this router knows it. */
     default @Nullable Contact findCandidate(long position) {
         return null;

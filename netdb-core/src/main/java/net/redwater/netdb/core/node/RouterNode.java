@@ -160,8 +160,8 @@ public final class RouterNode {
         }
         membership.start();
         floodfillServer.start(isFirstStart);
-        membership.recordFormerTableSize(floodfillServer.getMinTableSize());
         OptionalLong storedTimeMillis = floodfillServer.findLatestPublishTimeMillis();
+        membership.recordFormerTableSize(floodfillServer.getMinTableSize(), storedTimeMillis);
         storedTimeMillis.ifPresent(clock::recordStoredTime);
         if (!isFirstStart && storedTimeMillis.isEmpty()) {
             membership.reportRecordLoss();

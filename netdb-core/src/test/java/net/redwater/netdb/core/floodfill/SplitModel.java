@@ -29,16 +29,15 @@ import net.redwater.netdb.core.wire.Endpoint;
 final class SplitModel {
     /** The rules that a search can leave out. */
     enum Rule {
-        NEWCOMER_REFUSES_KEYS_OF_THE_OTHER_SIDE,
         THRESHOLDS_HOLD_IN_THE_COMMON_TABLE,
         ONLY_A_MAJORITY_REMOVES_A_LOST_THIRD,
         MINORITY_STOPS_AT_THE_END_OF_ITS_LEASE,
         LOSS_NEEDS_AGREEMENT,
-        MEMBER_THAT_HAS_REMOVED_IS_SILENT,
-        /** An assumption. A floodfill that reaches both sides gets the flood of a save, or has left the key's groups and does not answer. */
-        BRIDGE_MISSES_NO_SAVE,
+        /** The search assumes that a floodfill which reaches both sides never learns of a removal, and misses any store. */
+        REMOVAL_NEEDS_TWO_THIRDS,
+        SAVE_COUNTS_IN_THE_COMMON_TABLE,
         SHRUNK_GROUP_REFUSES,
-        OPTED_OUT_MEMBERS_PREVENT_NO_CUT_OFF,
+        PREPARED_MEMBER_VOUCHES_FOR_NO_REMOVED_ONE,
         READER_IGNORES_ERASED_FOUNDERS
     }
 
@@ -156,7 +155,7 @@ final class SplitModel {
         }
     }
 
-    /** This is no {@link Rule}, because the refusals of newcomers make a search safe without it. */
+    /** This is no {@link Rule}, because saves that count in the common table make a search safe without it. */
     private boolean mayAdmit(State state) {
         return state.removed || streamNearTables(state, 0).noneMatch(TableReachability::isSplit);
     }
@@ -167,7 +166,8 @@ final class SplitModel {
             return false;
         }
         int opponentCount = rules.contains(Rule.LOSS_NEEDS_AGREEMENT) ? state.bridgeCount : 0;
-        return streamNearTables(state, 0).allMatch(TableReachability::allowsRemovals)
+        int refusalCount = rules.contains(Rule.REMOVAL_NEEDS_TWO_THIRDS) ? state.bridgeCount : 0;
+        return streamNearTables(state, refusalCount).allMatch(TableReachability::allowsRemovals)
                 || (state.phase == Phase.LOSS_TIMEOUT_OVER
                         && (!rules.contains(Rule.ONLY_A_MAJORITY_REMOVES_A_LOST_THIRD)
                                 || streamNearTables(state, opponentCount)
@@ -214,18 +214,24 @@ final class SplitModel {
         if (state.phase.compareTo(Phase.READ_LAG_OVER) < 0) {
             return true;
         }
-        boolean bridgesCount = !state.removed || !rules.contains(Rule.MEMBER_THAT_HAS_REMOVED_IS_SILENT);
         boolean leaseExpired = state.phase == Phase.LOSS_TIMEOUT_OVER
                 && rules.contains(Rule.MINORITY_STOPS_AT_THE_END_OF_ITS_LEASE)
                 && !new TableReachability(state.getCommonCount(), state.nearCount).reachesHalf();
-        boolean mayBeRemovedAlready = history == History.OPTED_OUT
-                && rules.contains(Rule.OPTED_OUT_MEMBERS_PREVENT_NO_CUT_OFF)
-                && new TableReachability(state.getCommonCount(), state.nearCount).isCutOffWithout(state.farCount);
-        return !mayBeRemovedAlready
-                && !leaseExpired
-                && !new TableReachability(
-                                state.getCommonCount(), state.nearCount + (bridgesCount ? 0 : state.bridgeCount))
-                        .isCutOff();
+        int preparedCount =
+                history == History.OPTED_OUT && rules.contains(Rule.PREPARED_MEMBER_VOUCHES_FOR_NO_REMOVED_ONE)
+                        ? countPreparedOptOuts(state)
+                        : 0;
+        return !leaseExpired
+                && !new TableReachability(state.getCommonCount(), state.nearCount + preparedCount).isCutOff();
+    }
+
+    /** Returns the fewest opted-out members with whose confirmations the others could remove them. */
+    private static int countPreparedOptOuts(State state) {
+        return IntStream.rangeClosed(0, state.farCount)
+                .filter(count ->
+                        new TableReachability(state.getCommonCount(), state.farCount - count).hasOverTwoThirds())
+                .findFirst()
+                .orElseThrow();
     }
 
     private static boolean isFollowingRefused(State state) {
@@ -254,9 +260,8 @@ final class SplitModel {
         ReplicaGroups read = history == History.ERASED_FOUNDERS ? createGroups(members, isFar) : common;
         ReplicaGroups written = createGroups(members, member -> !(state.removed && isFar.test(member)));
         boolean isHandoverUnsafe = QuorumPolicy.isRead(common, isFar)
-                && (history == History.OPTED_OUT
-                        ? state.phase.compareTo(Phase.READ_LAG_OVER) < 0
-                        : !state.removed && rules.contains(Rule.NEWCOMER_REFUSES_KEYS_OF_THE_OTHER_SIDE));
+                && (history == History.OPTED_OUT ? state.phase.compareTo(Phase.READ_LAG_OVER) < 0 : !state.removed);
+        boolean countsInCommonTable = !state.removed && rules.contains(Rule.SAVE_COUNTS_IN_THE_COMMON_TABLE);
         boolean groupsShrank = rules.contains(Rule.SHRUNK_GROUP_REFUSES)
                 && written.closest().size() < common.closest().size();
         Predicate<Contact> acknowledges = member -> !isFar.test(member)
@@ -267,15 +272,16 @@ final class SplitModel {
                                         groupsShrank)
                                 != 0);
         // A bridge either gets the save, or answers the reader without it.
-        return IntStream.rangeClosed(0, rules.contains(Rule.BRIDGE_MISSES_NO_SAVE) ? 0 : state.bridgeCount)
-                .anyMatch(staleCount -> {
-                    List<Contact> staleBridges = members.stream()
-                            .filter(member -> getKind(member) == Kind.BRIDGE)
-                            .limit(staleCount)
-                            .toList();
-                    return QuorumPolicy.isSave(written, acknowledges.and(member -> !staleBridges.contains(member)))
-                            && QuorumPolicy.isRead(read, isFar.or(staleBridges::contains));
-                });
+        return IntStream.rangeClosed(0, state.bridgeCount).anyMatch(staleCount -> {
+            List<Contact> staleBridges = members.stream()
+                    .filter(member -> getKind(member) == Kind.BRIDGE)
+                    .limit(staleCount)
+                    .toList();
+            Predicate<Contact> holds = acknowledges.and(member -> !staleBridges.contains(member));
+            return QuorumPolicy.isSave(written, holds)
+                    && (!countsInCommonTable || QuorumPolicy.isSave(common, holds))
+                    && QuorumPolicy.isRead(read, isFar.or(staleBridges::contains));
+        });
     }
 
     private static ReplicaGroups createGroups(List<Contact> members, Predicate<Contact> isListed) {

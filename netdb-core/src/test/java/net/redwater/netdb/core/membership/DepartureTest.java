@@ -83,7 +83,7 @@ class DepartureTest {
     }
 
     @Test
-    void removalByAMinorityIsUndoneWithinOneSlot() {
+    void minorityThatMissesAReturnRemovesNoOne() {
         MembershipCluster cluster = MembershipCluster.start(12, 0);
         MembershipRouter member = cluster.getRouter(11);
         MembershipRouter remover = cluster.getRouter(0);
@@ -91,16 +91,19 @@ class DepartureTest {
         reference.partition(reference.getRouters(11, 12));
         reference.waitUntil(() -> reference.getRouter(0).getFloodfills().size() == 11, 90_000);
 
-        // The member returns before the final probes, but reaches the remover only after its removal there.
+        // The member returns before the final probes, but reaches the remover only after its slot.
         cluster.partition(List.of(member));
-        cluster.advanceTime(reference.getWallMillis() - cluster.getWallMillis() - 5_500);
+        cluster.advanceTime(SlotSchedule.roundDownToSlot(reference.getWallMillis()) - cluster.getWallMillis() - 5_000);
         Set<Endpoint> endpoints = MembershipCluster.getEndpoints(List.of(member, remover));
         cluster.getNetwork()
                 .setFilter(datagram -> !endpoints.containsAll(List.of(datagram.source(), datagram.destination())));
-        cluster.waitUntil(() -> remover.findEntry(member) == null, 6_000);
+        assertTableSizeThroughout(cluster, SlotSchedule.SLOT_MILLIS, 12);
+        assertThat(remover.getStoredRows().keySet()).anyMatch(key -> key[0] == 'p');
         cluster.healPartition();
 
-        cluster.waitForAgreement(12, SlotSchedule.SLOT_MILLIS);
+        assertTableSizeThroughout(cluster, 4 * SlotSchedule.SLOT_MILLIS, 12);
+        cluster.waitForAgreement(12, 0);
+        assertThat(remover.getStoredRows().keySet()).noneMatch(key -> key[0] == 'p');
     }
 
     @Test

@@ -30,9 +30,11 @@ import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
@@ -98,7 +100,11 @@ class MembershipFormatTest {
                 new Digest(first, second),
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
                 2,
-                new HotKeyList(Map.of((int) first & ~7, (int) second & 7)));
+                new HotKeyList(Map.of((int) first & ~7, (int) second & 7)),
+                !flag,
+                flag ? GrowthMemory.RECOVERED : GrowthMemory.ONLY_FOUNDERS,
+                flag ? millis : 0,
+                millis % 2 == 0 ? SplitState.NOT_SPLIT : millis);
         ProbeReply reply = new ProbeReply(flag, time, first ^ second, first, second);
         Gossip gossip =
                 new Gossip(List.of(first, second), List.of(new Gossip.DepartureReport(second, millis, flag)), millis);

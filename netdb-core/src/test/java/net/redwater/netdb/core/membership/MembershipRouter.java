@@ -167,6 +167,18 @@ final class MembershipRouter {
         return host.getStorage().getDurableEntries(Storage.Table.MEMBERSHIP);
     }
 
+    /** Returns a task that stops the router, and restores the rows that it has now. */
+    Runnable takeSnapshot() {
+        List<Map.Entry<byte[], byte[]>> rows = getStoredRows().entrySet().stream()
+                .map(row -> Map.entry(row.getKey(), row.getValue()))
+                .toList();
+        return () -> {
+            crash();
+            getStoredRows().clear();
+            rows.forEach(row -> getStoredRows().put(row.getKey(), row.getValue()));
+        };
+    }
+
     List<Floodfill> getFloodfills() {
         return membership.getTable().getFloodfills();
     }

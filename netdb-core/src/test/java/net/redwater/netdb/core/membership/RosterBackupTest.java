@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,6 +204,58 @@ class RosterBackupTest {
         cluster.advanceTime(30_000);
 
         assertLostFloodfillRejoins();
+    }
+
+    @Test
+    void routerThatKnowsTheLaterMembersDoesNotFollowErasedFoundersAndVolunteers() {
+        IntStream.range(9, 16).forEach(index -> cluster.addRouter().start().authenticateQueries());
+        admitVolunteers(3, 15);
+        MembershipRouter reader = cluster.getRouter(15);
+        List<MembershipRouter> erased = cluster.getRouters(0, 6);
+        cluster.partition(cluster.getRouters(6, 15));
+
+        erased.forEach(RosterBackupTest::eraseRouter);
+        erased.forEach(MembershipRouter::optIn);
+
+        cluster.assertThroughout(
+                MembershipCluster.ESTABLISHMENT_MILLIS + 120_000,
+                router -> assertThat(reader.getFloodfills().size()).isEqualTo(15));
+        assertThat(founders.get(0).getFloodfills()).hasSize(6);
+        assertThat(reader.getMembership().isReadable()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100_000})
+    void foundersThatAreRestoredToATimeBetweenTwoGrowthsReturnToTheNetwork(long partitionMillis) {
+        admitVolunteers(3, 4);
+        cluster.advanceTime(5000);
+        List<Runnable> restores =
+                founders.stream().map(MembershipRouter::takeSnapshot).toList();
+        holder.crash();
+        cluster.getRouters(4, 9).forEach(MembershipRouter::optIn);
+        cluster.waitForAgreement(8, MembershipCluster.ESTABLISHMENT_MILLIS + 10_000);
+        cluster.advanceTime(10_000);
+        cluster.partition(founders);
+
+        restores.forEach(Runnable::run);
+        founders.forEach(MembershipRouter::restart);
+        cluster.advanceTime(partitionMillis);
+        cluster.healPartition();
+
+        cluster.waitForAgreement(8, 20_000);
+    }
+
+    @Test
+    @KnownIssue(bug = "I-58", failure = "table of the erased volunteer")
+    void erasedVolunteerGetsATableWhileTheFoundersAreDown() {
+        admitVolunteers(3, 9);
+        founders.forEach(MembershipRouter::crash);
+
+        eraseRouter(holder);
+        holder.optIn();
+        cluster.advanceTime(60_000);
+
+        assertThat(holder.getFloodfills()).as("table of the erased volunteer").hasSize(9);
     }
 
     private void assertLostFloodfillRejoins() {

@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -196,20 +197,19 @@ class SplitTest {
 
     @ParameterizedTest
     @CsvSource({"13, 4, 1", "20, 6, 1", "40, 12, 3"})
-    void removedSideThatReachesAThirdOnlyThroughBridgesStopsAnswering(int founderCount, int sideSize, int bridgeCount) {
+    void sideThatReachesAThirdThroughBridgesStopsAnsweringBeforeItsRemoval(
+            int founderCount, int sideSize, int bridgeCount) {
         MembershipCluster cluster = MembershipCluster.start(founderCount, 0);
         List<MembershipRouter> side = cluster.getRouters(0, sideSize);
         List<MembershipRouter> majority = cluster.getRouters(sideSize + bridgeCount, founderCount);
         separateSides(cluster, side, majority);
         cluster.waitUntil(
                 () -> majority.stream()
-                        .anyMatch(router -> router.getFloodfills().size() == founderCount - sideSize),
-                150_000);
-
-        cluster.advanceTime(SlotSchedule.MAX_VIEW_LAG_MILLIS);
+                        .anyMatch(router -> router.getFloodfills().size() < founderCount),
+                MembershipCluster.LOSS_TIMEOUT_MILLIS + 300_000);
 
         cluster.assertThroughout(
-                60_000,
+                120_000,
                 router -> assertThat(side)
                         .noneMatch(
                                 removed -> removed.getMembership().isReadable() && removed.findEntry(removed) != null));
@@ -243,6 +243,47 @@ class SplitTest {
 
         cluster.getRouters(5, 8).forEach(MembershipRouter::optIn);
         cluster.waitForAgreement(4, MembershipCluster.ESTABLISHMENT_MILLIS + 110_000);
+    }
+
+    @Test
+    void volunteersThatMissTheStartOfASplitLearnItsCommonTable() {
+        MembershipCluster cluster = MembershipCluster.start(9, 7);
+        List<MembershipRouter> volunteers = cluster.getRouters(9, 15);
+        volunteers.forEach(MembershipRouter::optIn);
+        cluster.waitUntil(
+                () -> cluster.getRouter(4).getMembership().getWriteTables().size() > 1, 120_000);
+        cluster.advanceTime(5000);
+        volunteers.forEach(MembershipRouter::crash);
+        cluster.partition(cluster.getRouters(0, 4));
+        cluster.advanceTime(60_000);
+
+        volunteers.forEach(MembershipRouter::restart);
+        cluster.advanceTime(40_000);
+
+        cluster.assertThroughout(200_000, router -> {
+            if (router.getMembership().isWritable()) {
+                assertThat(router.getMembership().getWriteTables())
+                        .extracting(FloodfillTable::size)
+                        .contains(9);
+            }
+        });
+        assertThat(volunteers)
+                .allMatch(
+                        volunteer -> volunteer.getMembership().getCommonTable().size() == 9);
+    }
+
+    @Test
+    void minorityWhoseMembersAreBusyIsNotCutOff() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        List<MembershipRouter> minority = cluster.getRouters(0, 4);
+        minority.forEach(
+                router -> router.overrideHandler(IncomingRequest::shedHotKeyQuery, MembershipMessage.CHECK_LISTING));
+
+        cluster.getRouters(4, 9).forEach(MembershipRouter::crash);
+
+        cluster.assertThroughout(
+                200_000,
+                router -> assertThat(router.getMembership().isReadable()).isTrue());
     }
 
     private static void separateSides(

@@ -117,6 +117,7 @@ final class RemovalEstimator {
         long timeMicros = period.fromMicros();
         int listedCount = 0;
         int silentCount = 0;
+        int removableCount = 0;
         for (RouterTimeline floodfill : floodfills) {
             List<Period> current = floodfill.listOutages().stream()
                     .filter(outage -> outage.contains(timeMicros))
@@ -124,7 +125,12 @@ final class RemovalEstimator {
             if (floodfill.admission().fromMicros() <= timeMicros
                     && current.stream().allMatch(outage -> timeMicros < findLatestRemovalTime(outage))) {
                 listedCount++;
-                silentCount += Period.anyContains(floodfill.listSilences(), timeMicros) ? 1 : 0;
+                if (Period.anyContains(floodfill.listSilences(), timeMicros)) {
+                    silentCount++;
+                } else if (current.stream()
+                        .anyMatch(outage -> timeMicros >= outage.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS)) {
+                    removableCount++;
+                }
             }
         }
         long servingCount = floodfills.stream()
@@ -134,7 +140,8 @@ final class RemovalEstimator {
         if (servingCount < QuorumPolicy.MIN_REPLICA_COUNT) {
             smallTablePeriods.add(period);
         }
-        if (3 * silentCount >= listedCount) {
+        // Opted-out members are removed in more than one slot, so the silent ones can be a third of what remains.
+        if (3 * silentCount >= listedCount - removableCount) {
             massOutages.add(period);
             if (2 * silentCount >= Math.min(listedCount, ReplicaGroups.GROUP_SIZE)) {
                 splitOutages.add(period);

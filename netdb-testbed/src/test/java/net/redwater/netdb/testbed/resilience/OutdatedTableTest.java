@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -30,7 +32,6 @@ import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,19 +52,23 @@ class OutdatedTableTest {
     /** Whether routers that start find no row of {@code state.db}. */
     private boolean stateDatabaseLost;
 
-    @Test
-    @KnownIssue(bug = "21", failure = DENIED_LOOKUP)
-    void floodfillsThatStoppedJustBeforeARemovalConfirmNoOldTable() {
+    /** The membership rows that the router with an index finds instead. */
+    private Map<Integer, List<Map.Entry<byte[], byte[]>>> restoredRows = Map.of();
+
+    private final Map<Integer, Storage> storages = new HashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 20, 1})
+    void floodfillsThatStoppedJustBeforeARemovalConfirmNoOldTable(long leadMillis) {
         // The simulation is deterministic, so a first run gives the time of the removal.
         SimulatedNetwork referenceNetwork = startNetworkAndCrashThreeOfTwelve();
         referenceNetwork.runUntil(() -> getTableSize(referenceNetwork.getRouter(3)) < 12, 150_000);
         SimulatedNetwork network = startNetworkAndCrashThreeOfTwelve();
-        network.advanceTime(referenceNetwork.getTimeMillis() - network.getTimeMillis() - 1000);
+        network.advanceTime(referenceNetwork.getTimeMillis() - network.getTimeMillis() - leadMillis);
         getRouters(network, 3, 5).forEach(SimulatedRouter::crash);
-        awaitTableSize(network, getRouters(network, 5, 12), 7);
-        network.advanceTime(70_000);
+        network.advanceTime(150_000);
         getRouters(network, 5, 7).forEach(SimulatedRouter::crash);
-        awaitTableSize(network, getRouters(network, 7, 12), 5);
+        network.advanceTime(90_000);
 
         List<SimulatedRouter> removedSide = concat(getRouters(network, 0, 7), getRouters(network, 12, 18));
         network.partitionRouters(removedSide);
@@ -75,7 +80,6 @@ class OutdatedTableTest {
     }
 
     @Test
-    @KnownIssue(bug = "140", failure = DENIED_LOOKUP)
     void removedSideWhoseBridgePollsLateMissesNoSave() {
         SimulatedNetwork network = startNetwork(13);
         // The side is half of both groups of the service, which makes a read. The bridge is in neither group.
@@ -94,17 +98,15 @@ class OutdatedTableTest {
                 && bridge.getContact().endpoint().equals(request.getSource())
                 && RequestType.of(request.getPayload()) == RequestType.MEMBERSHIP
                 && MembershipMessage.read(RequestType.createReader(request.getPayload())) == MembershipMessage.POLL;
-        awaitTableSize(network, majority, 9);
-        network.advanceTime(90_000);
+        network.advanceTime(200_000);
 
-        DirectoryAssertions.assertSaved(network.getRouter(24), service, network.createRecord());
+        OperationResult result = network.getRouter(24).publish(service, network.createRecord());
         dropLookups(network, majority);
 
-        assertNotDenied(network.getRouter(13), service);
+        assertNotDenied(network.getRouter(13), service, result);
     }
 
     @Test
-    @KnownIssue(bug = "140", failure = DENIED_LOOKUP)
     void bridgeThatMissedAStoreCompletesNoReadInTheOldTable() {
         SimulatedNetwork network = startNetwork(9);
         network.advanceTime(44_000 - network.getTimeMillis() % 10_000);
@@ -127,14 +129,18 @@ class OutdatedTableTest {
             case RECONCILE -> bridgeEndpoint.equals(request.getSource());
             default -> false;
         };
-        DirectoryAssertions.assertSaved(network.getRouter(20), service, network.createRecord());
+        OperationResult result = network.getRouter(20).publish(service, network.createRecord());
         dropLookups(network, getRouters(network, 4, 8));
 
-        assertNotDenied(network.getRouter(9), service);
+        assertNotDenied(network.getRouter(9), service, result);
+
+        // With the bridge, the save is one in the common table too.
+        isRequestLost = (routerIndex, request) -> routerIndex < 4
+                && EnumSet.of(RequestType.STORE, RequestType.FLOOD).contains(RequestType.of(request.getPayload()));
+        DirectoryAssertions.assertSaved(network.getRouter(20), service, network.createRecord());
     }
 
     @Test
-    @KnownIssue(bug = "146", failure = DENIED_LOOKUP)
     void servingMembersThatMissTheRemovalOfOptOutsDenyNoSave() {
         SimulatedNetwork network = startNetwork(12);
         List<SimulatedRouter> optedOut = getRouters(network, 0, 6);
@@ -179,6 +185,54 @@ class OutdatedTableTest {
         DirectoryAssertions.assertFound(network.getRouter(3), service, record);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryOrStateDatabaseFromBeforeTheGrowthDeniesNoSave(boolean restoresState) {
+        SimulatedNetwork network = startNetwork(3);
+        List<SimulatedRouter> founders = getRouters(network, 0, 3);
+        NetworkDefinition definition =
+                restoresState ? network.getDefinition() : ShrinkingTableTest.declareRecovery(network, founders);
+        founders.forEach(router -> router.start(definition));
+        network.advanceTime(60_000);
+        Map<Integer, List<Map.Entry<byte[], byte[]>>> rowsBeforeGrowth = new HashMap<>();
+        for (int index = 0; index < 3; index++) {
+            List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+            storages.get(index).load(Storage.Table.MEMBERSHIP, (key, value) -> rows.add(Map.entry(key, value)));
+            rowsBeforeGrowth.put(index, rows);
+        }
+        addVolunteers(network, 9).forEach(SimulatedRouter::start);
+        awaitTableSize(network, network.getRouters(), 12);
+        network.advanceTime(70_000);
+        List<SimulatedRouter> founderSide = getRouters(network, 0, 9);
+        network.partitionRouters(founderSide);
+
+        restoredRows = restoresState ? rowsBeforeGrowth : Map.of();
+        stateDatabaseLost = true;
+        founderSide.forEach(router -> router.start(definition));
+        awaitServiceRetention(network);
+
+        assertSaveNotDenied(network, network.getRouter(14), network.getRouter(3));
+        network.removePartitions();
+        awaitTableSize(network, network.getRouters(), 12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void networkRecoversIfAllFloodfillsLoseOnlyTheirStateDatabase(int laterCount) {
+        SimulatedNetwork network = startGrownNetwork(laterCount);
+        ServiceIdentity service = network.createService();
+        ServiceRecord record = network.createRecord();
+        DirectoryAssertions.assertSaved(network.getRouter(3), service, record);
+
+        restartWithoutStateDatabase(network.getRouters());
+        awaitTableSize(network, network.getRouters(), 3 + laterCount);
+        network.advanceTime(60_000);
+
+        assertNotDenied(network.getRouter(4), service, network.getRouter(3).publish(service, record));
+        awaitServiceRetention(network);
+        DirectoryAssertions.assertSaved(network.getRouter(3), network.createService(), network.createRecord());
+    }
+
     /** The founders of a network that never grew, or whose later floodfills make no split, need no operator. */
     @ParameterizedTest
     @CsvSource({"0, false", "1, false", "9, true"})
@@ -213,15 +267,20 @@ class OutdatedTableTest {
 
     private static void assertSaveNotDenied(
             SimulatedNetwork network, SimulatedRouter publisher, SimulatedRouter reader) {
-        ServiceIdentity service = network.createService();
-        DirectoryAssertions.assertSaved(publisher, service, network.createRecord());
-        assertNotDenied(reader, service);
+        for (int index = 0; index < 4; index++) {
+            ServiceIdentity service = network.createService();
+            assertNotDenied(reader, service, publisher.publish(service, network.createRecord()));
+        }
     }
 
-    private static void assertNotDenied(SimulatedRouter reader, ServiceIdentity service) {
-        assertThat(reader.lookup(service.address()).getStatus())
+    /** Either side may be the one that refuses. */
+    private static void assertNotDenied(
+            SimulatedRouter reader, ServiceIdentity service, OperationResult publishResult) {
+        assertThat(List.of(
+                        publishResult.getStatus(),
+                        reader.lookup(service.address()).getStatus()))
                 .as("%s, with a table of %d at the reader", DENIED_LOOKUP, getTableSize(reader))
-                .isNotEqualTo(OperationResult.Status.NOT_FOUND);
+                .isNotEqualTo(List.of(OperationResult.Status.SAVED, OperationResult.Status.NOT_FOUND));
     }
 
     private static ServiceIdentity findService(SimulatedNetwork network, Predicate<ServiceIdentity> condition) {
@@ -300,6 +359,7 @@ class OutdatedTableTest {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment environment) {
             boolean hidesState = stateDatabaseLost;
+            storages.put(routerIndex, environment.storage());
             return environment
                     .withTransport((destination, datagram) -> {
                         if (!isLinkDown.test(routerIndex, destination)) {
@@ -311,6 +371,10 @@ class OutdatedTableTest {
                         public void load(Table table, BiConsumer<byte[], byte[]> visitor) {
                             if (!hidesState || RECORD_TABLES.contains(table)) {
                                 super.load(table, visitor);
+                            } else if (table == Table.MEMBERSHIP) {
+                                restoredRows
+                                        .getOrDefault(routerIndex, List.of())
+                                        .forEach(row -> visitor.accept(row.getKey(), row.getValue()));
                             }
                         }
                     });

@@ -69,6 +69,22 @@ class ShrinkingTableTest {
         assertThat(publishNewService(network)).as("publish after the recovery").isEqualTo(OperationResult.Status.SAVED);
     }
 
+    @Test
+    void recoveryAppliesAlthoughTheFoundersHaveStoredRecordsSinceItsTime() {
+        SimulatedNetwork network = startNetwork(3);
+        List<SimulatedRouter> founders = network.getRouters().subList(0, 3);
+        List<SimulatedRouter> volunteers = addFloodfills(network, 4);
+        NetworkDefinition recovered = declareRecovery(network, founders);
+        network.advanceTime(120_000);
+        assertThat(publishNewService(network)).isEqualTo(OperationResult.Status.SAVED);
+        volunteers.forEach(SimulatedRouter::crash);
+
+        founders.forEach(router -> router.start(recovered));
+        network.advanceTime(180_000);
+
+        assertThat(publishNewService(network)).isEqualTo(OperationResult.Status.SAVED);
+    }
+
     /** Returns the network file with a recovery at the current time. */
     static NetworkDefinition declareRecovery(SimulatedNetwork network, List<SimulatedRouter> survivors) {
         NetworkDefinition original = network.getDefinition();

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 
@@ -52,6 +53,20 @@ public final class BackupHolder {
     /** Returns whether the founder at {@code position} has known later members, and has not reported that they have all left. */
     public boolean hasBackup(long position) {
         return backupsByPosition.containsKey(position);
+    }
+
+    /** Tells the founders that this volunteer has lost its roster and their backups, so that they do not wait for it. */
+    public void reportRosterLoss() {
+        if (!context.isFounder(context.getOwnPosition()) && !founders.isEmpty()) {
+            byte[] payload = MembershipMessage.REPORT_ROSTER_LOSS.createWriter().toByteArray();
+            context.sendToAll(
+                    founders,
+                    payload,
+                    founders.size(),
+                    MembershipContext.TIMEOUT_MILLIS,
+                    Priority.UPKEEP,
+                    response -> {});
+        }
     }
 
     /** Sends the next founder its request, if that is due. */

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.backup;
 
 import java.util.Comparator;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
@@ -8,14 +9,27 @@ import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.NetworkRecovery;
 import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A founder's part: it issues backups while its roster has later members, and restores the newest one if it has forgotten them. */
 public final class BackupIssuer {
     /** One poll of the seeds, and one of the founders. */
     private static final int INITIAL_POLL_COUNT = 2;
+
+    private record Issue(long contentId, long wallMillis) {
+        static Issue decode(byte[] bytes) {
+            ByteReader reader = new ByteReader(bytes);
+            return new Issue(reader.readLong(), Member.readTime(reader));
+        }
+
+        byte[] encode() {
+            return new ByteWriter().writeLong(contentId).writeLong(wallMillis).toByteArray();
+        }
+    }
 
     private final MembershipContext context;
     private final LocalRoster local;
@@ -33,12 +47,21 @@ public final class BackupIssuer {
     private int failedPollCount;
     private boolean polled;
     private boolean departureKnown;
+    private boolean laterMemberSeen;
+    /** The content ID and the time of the latest backup that is stored as issued, or null. */
+    private @Nullable Issue latestIssue;
+    /** A backup from after this time and before {@code startWallMillis} proves that the disk was restored. */
+    private long rollbackWallMillis = Long.MAX_VALUE;
+
+    private long startWallMillis;
+    private Roster loadedRoster;
 
     public BackupIssuer(MembershipContext context, LocalRoster local, MembershipStore store, Runnable restoreListener) {
         this.context = context;
         this.local = local;
         this.store = store;
         this.restoreListener = restoreListener;
+        loadedRoster = local.getRoster();
     }
 
     /** Runs after the roster has been loaded. */
@@ -49,6 +72,12 @@ public final class BackupIssuer {
         }
         if (context.isFounder(context.getOwnPosition())) {
             loadRecovery();
+        }
+        startWallMillis = context.getWallMillis();
+        loadedRoster = local.getRoster();
+        for (Issue issue : store.load(MembershipStore.RowKind.BACKUP_ISSUE, Issue::decode)) {
+            latestIssue = issue;
+            rollbackWallMillis = Math.max(issue.wallMillis(), obsoleteWallMillis);
         }
     }
 
@@ -74,15 +103,26 @@ public final class BackupIssuer {
         return recoveryMillis;
     }
 
+    /** Returns whether this founder has seen the last later member leave, or has had a recovery since {@code wallMillis}, or ever if that is empty. */
+    public boolean haveLaterMembersLeftSince(OptionalLong wallMillis) {
+        return departureKnown
+                || (recoveryMillis != Long.MIN_VALUE
+                        && recoveryMillis + context.getParameters().maxClockSkewMillis()
+                                >= wallMillis.orElse(Long.MIN_VALUE));
+    }
+
     /** No backup is restored before the seeds and the founders have been polled, because they may know the current roster. */
     public void recordPoll(boolean succeeded) {
         polled = polled || succeeded || ++failedPollCount == INITIAL_POLL_COUNT;
     }
 
     public GrowthMemory getGrowthMemory() {
-        if (!context.isFounder(context.getOwnPosition())
-                || backup != null
-                || local.getOrigin() == LocalRoster.Origin.BACKUP) {
+        if (!context.isFounder(context.getOwnPosition())) {
+            return laterMemberSeen || context.hasLaterMembers(local.getRoster())
+                    ? GrowthMemory.NONE
+                    : GrowthMemory.ONLY_FOUNDERS;
+        }
+        if (backup != null || local.getOrigin() == LocalRoster.Origin.BACKUP) {
             return GrowthMemory.NONE;
         }
         if (departureKnown) {
@@ -106,6 +146,7 @@ public final class BackupIssuer {
 
     public void handleRosterChange() {
         Roster roster = local.getRoster();
+        laterMemberSeen = laterMemberSeen || context.hasLaterMembers(roster);
         if (roster.equals(observedRoster) || local.isErased() || !context.isFounder(context.getOwnPosition())) {
             return;
         }
@@ -115,7 +156,7 @@ public final class BackupIssuer {
         if (context.hasLaterMembers(roster)) {
             Roster excerpt = selectExcerpt(roster);
             if (backup == null || backup.contentId() != excerpt.getDigest().high()) {
-                backup = RosterBackup.create(context, excerpt.getDigest().high(), wallMillis, excerpt.getMembers());
+                backup = issueBackup(excerpt, wallMillis);
             }
         } else if (backup != null) {
             backup = null;
@@ -123,12 +164,29 @@ public final class BackupIssuer {
         }
     }
 
+    /** The backup of the stored roster keeps its time, so that a restored disk does not date it after the lost ones. */
+    private RosterBackup issueBackup(Roster excerpt, long wallMillis) {
+        long contentId = excerpt.getDigest().high();
+        if (latestIssue == null
+                || latestIssue.contentId() != contentId
+                || latestIssue.wallMillis() <= obsoleteWallMillis) {
+            latestIssue = new Issue(contentId, wallMillis);
+            store.put(MembershipStore.RowKind.BACKUP_ISSUE, 0, latestIssue.encode());
+        }
+        return RosterBackup.create(context, contentId, latestIssue.wallMillis(), excerpt.getMembers());
+    }
+
     public void handleRequest(IncomingRequest request, ByteReader reader) {
         Member holder = local.getRoster().findMember(reader.readLong());
         long heldContentId = reader.readLong();
         long heldWallMillis = Member.readTime(reader);
         reader.requireEnd();
-        if (backup != null) {
+        if (polled && mayProveRollback(heldWallMillis)) {
+            request.requestUpload(bytes -> {
+                boolean restored = undoRollback(context.decodeOrNull(() -> RosterBackup.decode(bytes)));
+                request.reply((restored ? BackupVerdict.RESTORING : BackupVerdict.KEEP).encode(), null);
+            });
+        } else if (backup != null) {
             boolean isDue = heldContentId != backup.contentId()
                     && local.isFresh()
                     && holder != null
@@ -146,6 +204,44 @@ public final class BackupIssuer {
         } else {
             request.reply((local.isFresh() ? BackupVerdict.DELETE : BackupVerdict.KEEP).encode(), null);
         }
+    }
+
+    private boolean mayProveRollback(long issueWallMillis) {
+        return issueWallMillis > rollbackWallMillis && issueWallMillis < startWallMillis;
+    }
+
+    /**
+     * Restores a backup that the disk has forgotten, if the members that the roster lacks make a split in it. A roster that has
+     * gained members since the start may be newer than the backup.
+     */
+    private boolean undoRollback(@Nullable RosterBackup offered) {
+        if (offered == null || !mayProveRollback(offered.issueWallMillis()) || !offered.isAuthentic(context)) {
+            return false;
+        }
+        rollbackWallMillis = offered.issueWallMillis();
+        Roster roster = new Roster(context.getCrypto(), offered.members());
+        if (local.getOrigin() != LocalRoster.Origin.BACKUP
+                && (countUnlistedMembers(local.getRoster(), loadedRoster) > 0
+                        || !new TableReachability(roster.size(), countUnlistedMembers(roster, local.getRoster()))
+                                .isSplit())) {
+            return false;
+        }
+        backup = null;
+        observedRoster = null;
+        departureKnown = false;
+        store.delete(MembershipStore.RowKind.OBSOLETE_BACKUP_TIME, 0);
+        // The backups that this process has issued are of the outdated roster.
+        obsoleteWallMillis = context.getWallMillis();
+        local.restoreRoster(roster);
+        restoreListener.run();
+        return true;
+    }
+
+    /** Returns how many members of {@code roster} {@code other} lacks, apart from those that a recovery has removed. */
+    private int countUnlistedMembers(Roster roster, Roster other) {
+        return (int) roster.getMembers().stream()
+                .filter(member -> other.findMember(member.getPosition()) == null && !context.isDeclaredLost(member))
+                .count();
     }
 
     private void restoreBackup(@Nullable RosterBackup offered) {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership.maintenance;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -60,8 +61,9 @@ final class LossAgreement {
         ByteWriter payload = MembershipMessage.CHECK_LOSS.createWriter().writeU8(sample.size());
         sample.forEach(member -> payload.writeLong(member.getPosition()));
         nextCountMillis = Long.MAX_VALUE;
-        new QuorumProbe(context, table, payload.toByteArray(), TableReachability::reachesMajority, agreed -> {
-                    agreedMembers = agreed ? Set.copyOf(lostMembers) : Set.of();
+        QuorumProbe.Questions question = new QuorumProbe.Questions(payload.toByteArray(), 1, BitSet::valueOf);
+        new QuorumProbe(context, table, question, TableReachability::reachesMajority, agreed -> {
+                    agreedMembers = agreed.get(0) ? Set.copyOf(lostMembers) : Set.of();
                     nextCountMillis = context.getMonotonicMillis() + QuorumProbe.getRepeatDelayMillis(table);
                 })
                 .skipMembers(isSilent)

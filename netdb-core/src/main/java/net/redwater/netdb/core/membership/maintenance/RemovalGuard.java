@@ -24,6 +24,8 @@ final class RemovalGuard {
     private final Prober prober;
     private boolean open;
     private long closedMillis;
+    private boolean preparationAllowed;
+    private long preparationClosedMillis;
 
     /** In running time, because a clock step that passes for a suspend ages no record. */
     private long lossStartMillis;
@@ -59,26 +61,41 @@ final class RemovalGuard {
 
     void resetTimes() {
         closedMillis = context.getMonotonicMillis();
+        preparationClosedMillis = closedMillis;
         lossStartMillis = context.clock().getRunningMillis();
     }
 
-    /** A threshold must hold in each of {@code tables}. Unless they are {@code confirmed}, they may be obsolete, and no count matters. */
-    void updateState(List<TableReachability> tables, boolean isolated, boolean confirmed) {
+    /** A threshold must hold in each of {@code tables}. Unless they are {@code confirmed}, they may be obsolete, and no count matters. A {@code refused} removal is blocked too. */
+    void updateState(List<TableReachability> tables, boolean isolated, boolean confirmed, boolean refused) {
         long nowMillis = context.getMonotonicMillis();
-        open = confirmed && !isolated && tables.stream().allMatch(TableReachability::allowsRemovals);
+        preparationAllowed = confirmed && tables.stream().allMatch(TableReachability::allowsRemovals);
+        if (!preparationAllowed) {
+            preparationClosedMillis = nowMillis;
+        }
+        open = preparationAllowed && !isolated;
         if (!open) {
             closedMillis = nowMillis;
         }
         boolean viable = confirmed
                 && tables.stream().allMatch(TableReachability::reachesMajority)
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
-        if (open || !viable) {
+        if ((open && !refused) || !viable) {
             lossStartMillis = context.clock().getRunningMillis();
         }
     }
 
     boolean isOpen() {
         return open;
+    }
+
+    /** Unlike {@link #isOpen}, this ignores an isolation: with many members silent, some floodfill has always drawn such a sample. */
+    boolean allowsPreparation() {
+        return preparationAllowed;
+    }
+
+    /** Returns the monotonic time since which {@link #allowsPreparation} has held. */
+    long getPreparationSinceMillis() {
+        return preparationClosedMillis;
     }
 
     /** Returns the monotonic time since which removals have been allowed. */

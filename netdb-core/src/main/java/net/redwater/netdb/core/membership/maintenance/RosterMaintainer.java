@@ -18,6 +18,7 @@ import net.redwater.netdb.core.membership.backup.BackupHolder;
 import net.redwater.netdb.core.membership.poll.RosterRefresher;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
 import net.redwater.netdb.core.membership.probe.Prober;
+import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
@@ -27,6 +28,7 @@ import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.PreparedRemovals;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.Contact;
@@ -51,7 +53,7 @@ public final class RosterMaintainer {
     /** The time allowed for finding every silent member after a start. */
     private static final long LOSS_DETECTION_MILLIS = SlotSchedule.MAX_READ_LAG_MILLIS;
 
-    /** A smaller side reaches a third of the table only through so many bridges that its own polls show it its removal. */
+    /** A missed removal of one member in this many is confirmed by a second poll at once. */
     private static final int MIN_SIDE_DIVISOR = 6;
 
     /** A shorter silence ends before gossip has made most floodfills probe this one. */
@@ -72,8 +74,10 @@ public final class RosterMaintainer {
     private final DepartureTracker departures;
     private final IndirectProber indirectProber;
     private final RemovalGuard guard;
+    private final PreparedRemovals preparedRemovals;
+    private final RemovalAgreement removalAgreement;
+    private final ReplicaLease replicaLease;
     private final LossAgreement lossAgreement;
-    private final ListingMonitor listingMonitor;
     private final PartitionRecovery partitionRecovery;
     private final FormerMembers formerMembers;
     private final FormerMemberDownload formerMemberDownload;
@@ -93,6 +97,9 @@ public final class RosterMaintainer {
 
     private long tickMillis;
     private long heartbeatReplyMillis;
+    /** Whether the network counts as split only because a removal is refused. Liars can cause that, so it blocks no admission. */
+    private boolean bridged;
+
     private int consecutiveReplyCount;
     private long firstConsecutiveReplyMillis;
 
@@ -119,8 +126,10 @@ public final class RosterMaintainer {
         departures = new DepartureTracker(context, local, prober);
         indirectProber = new IndirectProber(context, local, prober, departures);
         guard = new RemovalGuard(context, store, prober);
+        preparedRemovals = new PreparedRemovals(context, local, store);
+        removalAgreement = new RemovalAgreement(context, preparedRemovals, this::isUnreachable, this::removeMembers);
+        replicaLease = new ReplicaLease(context, local, preparedRemovals, refresher::checkForChanges);
         lossAgreement = new LossAgreement(context, this::isUnreachable, this::isLost);
-        listingMonitor = new ListingMonitor(context, this::isUnreachable);
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         formerMemberDownload = new FormerMemberDownload(context, local, formerMembers, enrollment);
@@ -133,6 +142,7 @@ public final class RosterMaintainer {
 
     public void load() {
         guard.load();
+        preparedRemovals.load();
         formerMembers.load();
         candidates.load();
     }
@@ -152,7 +162,30 @@ public final class RosterMaintainer {
             gossip.setGossip(Gossip.EMPTY);
             local.setDegraded(false);
             local.clearCutOff();
+            replicaLease.setContinuous(false);
         }
+    }
+
+    public boolean mayAnswer() {
+        return replicaLease.mayAnswer();
+    }
+
+    public boolean mayAcknowledge() {
+        return replicaLease.mayAcknowledge();
+    }
+
+    /** Runs before a poll that ends a restart or a long silence is applied. */
+    public void recordReturn() {
+        replicaLease.recordReturn();
+    }
+
+    /** Returns whether this floodfill has prepared the removal of a member, or is cut off from a table that may have removed it since. */
+    public boolean isRemovalSuspected(long position) {
+        return preparedRemovals.isPending(position) || local.isCutOff();
+    }
+
+    public void handleRemovalCheck(IncomingRequest request, ByteReader reader) {
+        QuorumProbe.sendReply(request, reader, preparedRemovals::isConfirmed);
     }
 
     public GossipExchange getGossip() {
@@ -205,13 +238,16 @@ public final class RosterMaintainer {
         lossAgreement.handleRequest(request, reader);
     }
 
-    /** Returns whether this floodfill has removed a member, knows that it has opted out, or has had no contact with it for the loss timeout. */
+    /** Returns whether this floodfill has removed a member, or has prepared its removal after an opt-out or the loss timeout. */
     private boolean isLost(long position) {
-        long observedMillis = tickMillis - probingSinceMillis - LOSS_DETECTION_MILLIS;
         return local.getRoster().findMember(position) == null
-                || isOptedOut(position)
-                || (guard.isBlockedForLossTimeout()
-                        && departures.isSilentFor(position, Math.min(guard.getLossTimeoutMillis(), observedMillis)));
+                || (preparedRemovals.isConfirmed(position) && (isOptedOut(position) || hasLostContact(position)));
+    }
+
+    private boolean hasLostContact(long position) {
+        long observedMillis = tickMillis - probingSinceMillis - LOSS_DETECTION_MILLIS;
+        return guard.isBlockedForLossTimeout()
+                && departures.isSilentFor(position, Math.min(guard.getLossTimeoutMillis(), observedMillis));
     }
 
     /**
@@ -229,8 +265,7 @@ public final class RosterMaintainer {
                 .count();
         if (2 * missedRemovalCount >= ReplicaGroups.GROUP_SIZE
                 && MIN_SIDE_DIVISOR * missedRemovalCount >= local.getRoster().size()) {
-            // They may be a side of a split that this floodfill bridges, and that serves reads while this one lists it
-            // (R15).
+            // This floodfill has not prepared those removals, so it vouches for the members while it lists them (R15).
             context.schedule(0, refresher::refreshWidely);
         }
         return new RosterDelta(delta.changes().stream()
@@ -267,13 +302,15 @@ public final class RosterMaintainer {
         backupHolder.handleTick();
         formerMemberDownload.handleTick();
 
+        removalAgreement.retainRefusals(member -> isSilent(member.getPosition()));
         List<TableReachability> tables = getReachabilities();
-        guard.updateState(tables, refresher.isIsolated(), local.isRecentlyConfirmed());
+        guard.updateState(tables, refresher.isIsolated(), local.isRecentlyConfirmed(), removalAgreement.isRefused());
         updateSplit(tables);
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
-        updateCutOff(tables, optedOutCount);
-        departures.probeSuspects(guard.isOpen());
+        updateCutOff(tables);
+        replicaLease.setContinuous(enrollment.isOptedOut() || tables.get(0).isCutOffWithout(optedOutCount));
+        departures.probeSuspects(guard.allowsPreparation());
         gossip.setGossip(
                 new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
         indirectProber.handleTick(guard.isOpen());
@@ -293,6 +330,11 @@ public final class RosterMaintainer {
                 .toList();
     }
 
+    /** Returns the counts for the table that others have if they have completed this floodfill's prepared removals. */
+    private TableReachability getRemainingReachability() {
+        return departures.getReachability(preparedRemovals.getRemainingTable(local.getTable()));
+    }
+
     private FloodfillTable getCommonTable() {
         return splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : local.getTable();
     }
@@ -309,10 +351,13 @@ public final class RosterMaintainer {
         }
         tickMillis = nowMillis;
         boolean split = tables.stream().anyMatch(TableReachability::isSplit);
+        // Members that refuse a removal may bridge a split, in which the silent side knows no admission since its
+        // start.
+        bridged = !split && removalAgreement.isRefused() && tables.get(0).maySilentMembersRead();
         if (split || isDetectionComplete()) {
-            splitState.setSplit(split);
+            splitState.setSplit(split || bridged, bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0);
         }
-        boolean blocked = !tables.stream().allMatch(TableReachability::allowsRemovals);
+        boolean blocked = removalAgreement.isRefused() || !tables.stream().allMatch(TableReachability::allowsRemovals);
         if (blocked || isDetectionComplete()) {
             guard.setBlocked(blocked);
         }
@@ -361,7 +406,7 @@ public final class RosterMaintainer {
      * Only a side with over two thirds of the floodfills removes the other (R15). Polls are samples, which succeed now and
      * then on the other side too, so this exact count overrules them.
      */
-    private void updateCutOff(List<TableReachability> tables, int optedOutCount) {
+    private void updateCutOff(List<TableReachability> tables) {
         TableReachability table = tables.get(0);
         long nowMillis = context.getMonotonicMillis();
         if (2 * table.silentCount() < table.memberCount()
@@ -371,19 +416,13 @@ public final class RosterMaintainer {
         } else {
             local.recordInterruption();
         }
-        listingMonitor.handleTick(local.getTable(), !table.reachesHalf() && !table.isCutOff());
-        boolean mayBeRemovedAlready = table.isCutOffWithout(optedOutCount);
-        boolean cutOff = mayBeRemovedAlready
-                || tables.stream().anyMatch(TableReachability::isCutOff)
-                || listingMonitor.isCutOff();
+        boolean cutOff =
+                getRemainingReachability().isCutOff() || tables.stream().anyMatch(TableReachability::isCutOff);
         if (cutOff == local.isCutOff()) {
             return;
         }
         if (cutOff) {
-            local.markCutOff(
-                    mayBeRemovedAlready
-                            ? nowMillis - SlotSchedule.MAX_READ_LAG_MILLIS
-                            : majorityMillis - DETECTION_MILLIS);
+            local.markCutOff(majorityMillis - DETECTION_MILLIS);
         } else {
             local.clearCutOff();
         }
@@ -393,16 +432,12 @@ public final class RosterMaintainer {
 
     private void handleSlot() {
         List<RosterDelta.Change> changes = new ArrayList<>();
-        List<Member> removedMembers = selectRemovals();
-        removedMembers.forEach(member -> changes.add(RosterDelta.Change.createRemoval(member.getPosition())));
-        if (!removedMembers.isEmpty()) {
-            context.schedule(SlotSchedule.SLOT_MILLIS / 2, () -> verifyRemovals(removedMembers));
-        }
+        advanceRemovals();
         candidates
                 .takeDueMembers(
                         local.getRoster(),
                         slotMillis,
-                        local.isRecentlyConfirmed() && !refresher.isIsolated() && !splitState.isSplit())
+                        local.isRecentlyConfirmed() && !refresher.isIsolated() && (bridged || !splitState.isSplit()))
                 .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
         if (!changes.isEmpty()) {
             applyDelta(RosterDelta.of(changes));
@@ -432,14 +467,49 @@ public final class RosterMaintainer {
         });
     }
 
-    private List<Member> selectRemovals() {
-        List<Member> lostMembers = retainMinimumTable(lossAgreement.takeAgreedMembers(
-                guard.isLossPermanent() ? departures.getSilentMembers(guard.getLossTimeoutMillis()) : List.of(),
-                getCommonTable()));
-        partitionRecovery.addLostMembers(lostMembers);
-        return guard.isOpen()
+    private void removeMembers(List<Member> members) {
+        if (!members.isEmpty()) {
+            applyDelta(RosterDelta.of(members.stream()
+                    .map(member -> RosterDelta.Change.createRemoval(member.getPosition()))
+                    .toList()));
+            context.schedule(SlotSchedule.SLOT_MILLIS / 2, () -> verifyRemovals(members));
+        }
+    }
+
+    /** Prepares the removals that are due, completes those on which the table agrees, and withdraws the obsolete ones. */
+    private void advanceRemovals() {
+        List<Member> dueMembers = guard.isOpen()
                 ? retainMinimumTable(departures.getDueMembers(slotMillis, guard.getOpenSinceMillis()))
-                : lostMembers;
+                : List.of();
+        if (guard.allowsPreparation()) {
+            preparedRemovals.prepareRemovals(
+                    retainMinimumTable(departures.getDueMembers(slotMillis, guard.getPreparationSinceMillis())));
+        }
+        if (guard.isBlockedForLossTimeout()
+                && departures.getReachability(getCommonTable()).reachesMajority()) {
+            preparedRemovals.prepareRemovals(retainMinimumTable(departures.getSilentMembers(0).stream()
+                    .filter(member -> isOptedOut(member.getPosition()) || hasLostContact(member.getPosition()))
+                    .toList()));
+        }
+        Member ownEntry = local.getRoster().findMember(context.getOwnPosition());
+        if (ownEntry != null
+                && enrollment.isOptedOut()
+                && isDetectionComplete()
+                && (guard.allowsPreparation() || guard.isBlockedForLossTimeout())) {
+            preparedRemovals.prepareRemovals(retainMinimumTable(List.of(ownEntry)));
+        }
+        List<Member> lostMembers = lossAgreement.takeAgreedMembers(
+                guard.isLossPermanent()
+                        ? retainMinimumTable(departures.getSilentMembers(guard.getLossTimeoutMillis()))
+                        : List.of(),
+                getCommonTable());
+        partitionRecovery.addLostMembers(lostMembers);
+        removeMembers(lostMembers);
+        removalAgreement.proposeRemovals(dueMembers, local.getTable());
+        preparedRemovals.deleteCompletedRemovals(guard.isOpen());
+        if (isDetectionComplete() && getRemainingReachability().hasOverTwoThirds()) {
+            removalAgreement.withdrawExpiredRemovals(preparedRemovals.getRemainingTable(local.getTable()));
+        }
     }
 
     /** Any number of members may opt out. Some then stay listed, the same ones on every floodfill, so that volunteers can still join. */

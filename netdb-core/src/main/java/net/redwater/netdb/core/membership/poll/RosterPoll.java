@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.ClockComparison;
@@ -20,6 +22,7 @@ import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
@@ -56,6 +59,7 @@ public final class RosterPoll {
      * @param recordsLost whether all voters have just restarted with empty record stores
      * @param degraded whether most voters miss so many members that some keys cannot be saved
      * @param laterMembersLeft whether most voters, and enough, are fresh founders that saw the last later member leave
+     * @param splitStartMillis the wall time by which most voters were split, or {@link SplitState#NOT_SPLIT}
      * @param stalled whether this router was itself paused or overloaded
      * @param otherSettings null unless at least half of the peers have another network file
      */
@@ -68,10 +72,11 @@ public final class RosterPoll {
             boolean recordsLost,
             boolean degraded,
             boolean laterMembersLeft,
+            long splitStartMillis,
             boolean stalled,
             @Nullable SharedSettings otherSettings) {
-        static final Availability NONE =
-                new Availability(List.of(), List.of(), false, false, false, false, false, false, false, null);
+        static final Availability NONE = new Availability(
+                List.of(), List.of(), false, false, false, false, false, false, SplitState.NOT_SPLIT, false, null);
     }
 
     /**
@@ -144,6 +149,7 @@ public final class RosterPoll {
     /** Whether the votes of erased floodfills may decide. They give a first table only to a founder that has waited for a backup, and knows of no later members. */
     private final boolean acceptsErasedVotes;
 
+    private final boolean isErasedVolunteer;
     private final boolean isRestored;
     private final boolean awaitsBackups;
     private final LongPredicate hasBackup;
@@ -158,6 +164,8 @@ public final class RosterPoll {
     private boolean responded;
     private boolean freshVoteOpposed;
     private boolean hasEnoughFresh;
+    private boolean unconfirmed;
+    private boolean growthForgotten;
     private Availability availability = Availability.NONE;
     private List<HotKeyList> hotKeyVotes = List.of();
 
@@ -181,7 +189,9 @@ public final class RosterPoll {
         boolean expectsBackup = local.getBackupTimeoutLeftMillis() > 0;
         acceptsErasedVotes = !local.lacksTable()
                 || (context.isFounder(context.getOwnPosition()) && !expectsBackup && !local.hasLostLaterMembers());
-        isRestored = local.getOrigin() == LocalRoster.Origin.BACKUP;
+        boolean isFounder = context.isFounder(context.getOwnPosition());
+        isErasedVolunteer = local.isErased() && !isFounder;
+        isRestored = local.getOrigin() == LocalRoster.Origin.BACKUP && isFounder;
         awaitsBackups = expectsBackup && isRestored;
         priority = local.lacksTable() ? Priority.FIRST_ATTEMPT : Priority.UPKEEP;
         clockStart = new ClockComparison.Start(context);
@@ -238,6 +248,10 @@ public final class RosterPoll {
                 sample.wereAllAwaited(
                         getReplyCount(sample),
                         response.replies().size() + response.refusals().size())));
+        long forgetfulCount = votes.stream()
+                .filter(received -> hasChangedRoster && mayUnknownMembersServeAlone(received.vote()))
+                .count();
+        growthForgotten = forgetfulCount >= getMinVoterCount(sample) && 2 * forgetfulCount > votes.size();
         votes.removeIf(received -> !isCounted(received.vote(), received.reply().floodfill()));
         List<ReceivedVote> freshVotes = votes.stream()
                 .filter(received -> received.vote().freshness() == Vote.Freshness.FRESH)
@@ -256,9 +270,8 @@ public final class RosterPoll {
 
             case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
         };
-        if (!sufficient
-                || awaitsBackups
-                || (!acceptsErasedVotes && votes.stream().anyMatch(ReceivedVote::isErased))) {
+        unconfirmed = !acceptsErasedVotes && votes.stream().anyMatch(ReceivedVote::isErased);
+        if (!sufficient || awaitsBackups || (unconfirmed && !isErasedVolunteer)) {
             finishPoll(null);
             return;
         }
@@ -305,6 +318,21 @@ public final class RosterPoll {
         advanceDownloads(0);
     }
 
+    /** Returns whether the result rests on erased votes, which give this router a roster to restore, but no table. */
+    boolean isUnconfirmed() {
+        return unconfirmed;
+    }
+
+    /** Returns whether most voters have forgotten later members of the roster that make a split. */
+    boolean isGrowthForgotten() {
+        return growthForgotten;
+    }
+
+    /** Returns whether the later members that {@code result} lacks make a split in the polled roster's table. */
+    boolean losesLaterMembers(Roster result) {
+        return mayLaterMembersServeAlone(member -> result.findMember(member.getPosition()) == null);
+    }
+
     boolean hasDownloadTimedOut() {
         return downloadTimedOut;
     }
@@ -344,12 +372,16 @@ public final class RosterPoll {
         if (!recovered && vote.growthMemory() != GrowthMemory.ONLY_FOUNDERS) {
             return false;
         }
+        return mayLaterMembersServeAlone(member -> !(recovered && member.activationMillis() <= vote.recoveryMillis()));
+    }
+
+    private boolean mayLaterMembersServeAlone(Predicate<Member> filter) {
         FloodfillTable table = context.cache()
                 .getTable(context.getCrypto(), bases.get(0), bases.get(0).getStage(context.getWallMillis()));
         long laterCount = bases.get(0).getMembers().stream()
                 .filter(member -> table.contains(member.getKey())
                         && !context.isFounder(member.getPosition())
-                        && !(recovered && member.activationMillis() <= vote.recoveryMillis()))
+                        && filter.test(member))
                 .count();
         return new TableReachability(table.size(), (int) laterCount).isSplit();
     }
@@ -384,8 +416,36 @@ public final class RosterPoll {
                                         .count()
                         > votes.size(),
                 departureCount >= getMinVoterCount(sample) && 2 * departureCount > votes.size(),
+                votes.stream()
+                        .mapToLong(received -> received.vote().splitStartMillis())
+                        .filter(startMillis -> startMillis != SplitState.NOT_SPLIT
+                                && isSplitReported(votes, startMillis, getMinVoterCount(sample)))
+                        .min()
+                        .orElse(SplitState.NOT_SPLIT),
                 stalled,
                 findOtherSettings(response, votes.size() + (sample.includesSelf() ? 1 : 0)));
+    }
+
+    /**
+     * Returns whether most voters were split by {@code startMillis}. Those that were established since may have missed a recent
+     * start, and abstain. For an earlier one, a few old liars would be the majority of the rest.
+     */
+    private boolean isSplitReported(List<ReceivedVote> votes, long startMillis, int minVoterCount) {
+        Predicate<ReceivedVote> isSplit = received -> received.vote().splitStartMillis() <= startMillis;
+        List<ReceivedVote> olderVotes = votes.stream()
+                .filter(received -> {
+                    Member voter =
+                            bases.get(0).findMember(received.reply().floodfill().getPosition());
+                    return voter == null || voter.activationMillis() <= startMillis;
+                })
+                .toList();
+        long olderCount = olderVotes.stream().filter(isSplit).count();
+        return 2 * votes.stream().filter(isSplit).count() > votes.size()
+                || (startMillis
+                                >= context.getWallMillis()
+                                        - context.getParameters().getMaxRetentionMillis()
+                        && olderCount >= minVoterCount
+                        && 2 * olderCount > olderVotes.size());
     }
 
     /** Returns the most common other settings, if no fewer peers have other settings than have this router's. */

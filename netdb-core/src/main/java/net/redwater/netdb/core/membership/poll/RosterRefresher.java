@@ -84,6 +84,8 @@ public final class RosterRefresher {
     private long downloadTimeoutMillis = INITIAL_DOWNLOAD_TIMEOUT_MILLIS;
     private int failureCount;
     private boolean latestPollFailed;
+    /** Whether voters have forgotten the later members since the latest result. Their votes no longer show that once they admit others. */
+    private boolean growthForgotten;
 
     private long nextEarlyPollMillis = Long.MIN_VALUE;
 
@@ -232,7 +234,8 @@ public final class RosterRefresher {
         int timeoutMillis = !isPollUrgent() || state == State.AWAITING_SEEDS
                 ? MembershipContext.TIMEOUT_MILLIS
                 : Math.min(Request.MAX_TIMEOUT_MILLIS, INITIAL_TIMEOUT_MILLIS << Math.min(failureCount, 2));
-        poll = new RosterPoll(context, local, hasBackup, clockListener, callback);
+        poll = new RosterPoll(
+                context, local, hasBackup, clockListener, result -> callback.accept(discardIfUnconfirmed(result)));
         poll.start(
                 sample,
                 requirement,
@@ -240,6 +243,24 @@ public final class RosterRefresher {
                 local.lacksTable()
                         ? MAX_DOWNLOAD_TIMEOUT_MILLIS
                         : baseDownloadTimeoutMillis + 2L * context.admission().getTimeoutExtensionMillis());
+    }
+
+    private RosterPoll.Result discardIfUnconfirmed(RosterPoll.Result result) {
+        RosterDelta delta = result.delta();
+        RosterPoll endedPoll = Objects.requireNonNull(poll);
+        growthForgotten |= endedPoll.isGrowthForgotten();
+        if (delta == null) {
+            return result;
+        }
+        if (endedPoll.isUnconfirmed()) {
+            local.offerRestoredRoster(local.computeRoster(delta));
+            return result.toFailure();
+        }
+        if (growthForgotten) {
+            Roster roster = local.computeRoster(delta);
+            growthForgotten = context.hasLaterMembers(roster) && endedPoll.losesLaterMembers(roster);
+        }
+        return growthForgotten ? result.toFailure() : result;
     }
 
     /** Where two seeds disagree, the floodfills on which they agree decide before this router is ready. */
@@ -305,13 +326,13 @@ public final class RosterRefresher {
     private void countListings(RosterPoll.Result result, boolean wide, FloodfillTable table) {
         RosterPoll probingPoll = poll;
         boolean expired = lease.isExpired();
-        byte[] payload = QuorumProbe.createListingCheck(context);
         new QuorumProbe(
                         context,
                         table,
-                        payload,
+                        expired ? QuorumProbe.createRetentionCheck(context) : QuorumProbe.createListingCheck(context),
                         counts -> expired ? counts.reachesHalf() : !counts.isCutOff(),
-                        reached -> {
+                        agreed -> {
+                            boolean reached = agreed.get(0);
                             if (!Objects.equals(poll, probingPoll)) {
                                 return;
                             }

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -33,6 +34,7 @@ public final class RosterServer {
 
     private final MembershipContext context;
     private final LocalRoster local;
+    private final SplitState splitState;
     private final HotKeyRegistry hotKeys;
     private final SystemClockHistory clockHistory;
     private final Supplier<GrowthMemory> growthMemory;
@@ -43,6 +45,7 @@ public final class RosterServer {
     public RosterServer(
             MembershipContext context,
             LocalRoster local,
+            SplitState splitState,
             HotKeyRegistry hotKeys,
             SystemClockHistory clockHistory,
             Supplier<GrowthMemory> growthMemory,
@@ -53,6 +56,7 @@ public final class RosterServer {
         this.hotKeys = hotKeys;
         this.context = context;
         this.local = local;
+        this.splitState = splitState;
         recentPolls = new LeakyBucket(MAX_POLLS_PER_MILLISECOND, context.getMonotonicMillis());
     }
 
@@ -94,7 +98,8 @@ public final class RosterServer {
                 hotKeys.getList(),
                 local.isDegraded(),
                 memory,
-                memory == GrowthMemory.RECOVERED ? recoveryMillis.getAsLong() : 0);
+                memory == GrowthMemory.RECOVERED ? recoveryMillis.getAsLong() : 0,
+                splitState.getStartWallMillis());
         request.reply(
                 vote.encode(), base == null ? null : encodeDelta(context.cache().getDelta(base, roster)));
     }
@@ -128,9 +133,7 @@ public final class RosterServer {
     }
 
     public void handleListingCheck(IncomingRequest request, ByteReader reader) {
-        boolean listed = local.getRoster().findMember(reader.readLong()) != null;
-        reader.requireEnd();
-        QuorumProbe.sendReply(request, listed);
+        QuorumProbe.sendReply(request, reader, position -> local.getRoster().findMember(position) != null);
     }
 
     private Vote.Freshness getFreshness() {

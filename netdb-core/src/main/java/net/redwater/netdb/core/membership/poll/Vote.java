@@ -11,6 +11,7 @@ import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.membership.state.SharedSettings;
+import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordsLost whether the voter has just restarted with an empty record store
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  * @param degraded whether the voter misses so many members that some keys cannot be saved
+ * @param splitStartMillis since when the voter has been split, or {@link SplitState#NOT_SPLIT}
  * @param recoveryMillis the time of the recovery if {@code growthMemory} is {@link GrowthMemory#RECOVERED}, and else 0
  */
 public record Vote(
@@ -36,7 +38,8 @@ public record Vote(
         HotKeyList hotKeys,
         boolean degraded,
         GrowthMemory growthMemory,
-        long recoveryMillis) {
+        long recoveryMillis,
+        long splitStartMillis) {
     /** How far the voter trusts its own roster. The ordinal is the wire code. */
     public enum Freshness {
         STALE,
@@ -53,7 +56,8 @@ public record Vote(
     private static final int RECORDS_LOST_FLAG = 2;
     private static final int DEGRADED_FLAG = 4;
     private static final int GROWTH_MEMORY_SHIFT = 3;
-    private static final int MAX_FLAGS = (GROWTH_MEMORY_VALUES.size() << GROWTH_MEMORY_SHIFT) - 1;
+    private static final int SPLIT_FLAG = 32;
+    private static final int MAX_FLAGS = 2 * SPLIT_FLAG - 1;
 
     /** Creates the vote of a floodfill that reaches enough members. */
     public Vote(
@@ -76,15 +80,17 @@ public record Vote(
                 hotKeys,
                 false,
                 GrowthMemory.NONE,
-                0);
+                0,
+                SplitState.NOT_SPLIT);
     }
 
     public static Vote decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Freshness freshness = FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1));
         int flags = reader.readBoundedU8("vote flags", MAX_FLAGS);
-        GrowthMemory growthMemory = GROWTH_MEMORY_VALUES.get(flags >> GROWTH_MEMORY_SHIFT);
+        GrowthMemory growthMemory = GROWTH_MEMORY_VALUES.get((flags & ~SPLIT_FLAG) >> GROWTH_MEMORY_SHIFT);
         long recoveryMillis = growthMemory == GrowthMemory.RECOVERED ? Member.readTime(reader) : 0;
+        long splitStartMillis = (flags & SPLIT_FLAG) != 0 ? Member.readTime(reader) : SplitState.NOT_SPLIT;
         Vote vote = new Vote(
                 freshness,
                 (flags & OVERLOADED_FLAG) != 0,
@@ -96,7 +102,8 @@ public record Vote(
                 HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT),
                 (flags & DEGRADED_FLAG) != 0,
                 growthMemory,
-                recoveryMillis);
+                recoveryMillis,
+                splitStartMillis);
         reader.requireEnd();
         if (vote.pageCount > Roster.MAX_PAGE_COUNT) {
             throw new MalformedMessageException(
@@ -118,9 +125,13 @@ public record Vote(
                 .writeU8((overloaded ? OVERLOADED_FLAG : 0)
                         | (recordsLost ? RECORDS_LOST_FLAG : 0)
                         | (degraded ? DEGRADED_FLAG : 0)
+                        | (splitStartMillis != SplitState.NOT_SPLIT ? SPLIT_FLAG : 0)
                         | (GROWTH_MEMORY_VALUES.indexOf(growthMemory) << GROWTH_MEMORY_SHIFT));
         if (growthMemory == GrowthMemory.RECOVERED) {
             writer.writeLong(recoveryMillis);
+        }
+        if (splitStartMillis != SplitState.NOT_SPLIT) {
+            writer.writeLong(splitStartMillis);
         }
         rosterDigest.write(time.write(writer)).writeU16(pageCount).writeU8(baseIndex);
         return hotKeys.write(writer).toByteArray();

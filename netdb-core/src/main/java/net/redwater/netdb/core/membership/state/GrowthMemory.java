@@ -1,8 +1,8 @@
 package net.redwater.netdb.core.membership.state;
 
-/** Why a founder's roster has no later member, as its vote states. The ordinal is the wire code. */
+/** Why a roster has no later member, as its vote states. The ordinal is the wire code. */
 public enum GrowthMemory {
-    /** The voter is no founder, or its roster has later members. */
+    /** The roster has later members, or the voter is no founder and has seen one. */
     NONE,
 
     /** It remembers no later member, so it may have lost its roster. */

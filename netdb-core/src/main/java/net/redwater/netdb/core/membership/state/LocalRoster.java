@@ -1,13 +1,16 @@
 package net.redwater.netdb.core.membership.state;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkRecovery;
+import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** One router's roster, its recent versions, and how far it can be trusted. */
@@ -39,7 +42,7 @@ public final class LocalRoster {
         PARTIAL_IMPORT,
         IMPORT,
         DISK,
-        /** A founder's own earlier roster, or an excerpt of it, which another floodfill has kept. */
+        /** A founder's own earlier roster, or an excerpt of it, which another floodfill has kept. Its erased members take it from the seeds. */
         BACKUP,
         POLL
     }
@@ -48,6 +51,9 @@ public final class LocalRoster {
     private final MembershipStore store;
     private final TableTimeline timeline;
     private final List<Roster> versions = new ArrayList<>(BASE_COUNT + 1);
+    /** Bounded by {@code minFormerTableSize}. */
+    private final Set<Endpoint> erasedVolunteerEndpoints = new HashSet<>();
+
     private Origin origin = Origin.FOUNDERS;
     private long confirmedMonotonicMillis;
 
@@ -71,6 +77,8 @@ public final class LocalRoster {
     private boolean silencePending;
 
     private long backupDeadlineMillis = Long.MIN_VALUE / 2;
+    private @Nullable Roster offeredRoster;
+    private long offerMillis;
     private int restoreCount;
     private int minFormerTableSize;
     private boolean hasRunBefore;
@@ -155,16 +163,32 @@ public final class LocalRoster {
         return origin == Origin.BACKUP || (hasRunBefore && lacksTable());
     }
 
-    public void recordFormerTableSize(int minTableSize) {
+    /** Returns whether that shows the stored roster to be from before the growth of the table, which discards it. */
+    public boolean recordFormerTableSize(int minTableSize) {
         minFormerTableSize = minTableSize;
+        boolean outdated =
+                origin == Origin.DISK && !context.hasLaterMembers(getRoster()) && mayLaterMembersServeAlone();
+        if (outdated) {
+            initializeRoster(context.getFounders(), Origin.FOUNDERS);
+        }
+        return outdated;
     }
 
-    /** Returns whether this founder has lost a roster whose later members may be the other side of a split, and no recovery removes them. */
+    /** Notes that the volunteer at {@code source} has lost its roster too, so that it is on no other side of a split. */
+    public void recordErasedVolunteer(Endpoint source) {
+        if (hasLostLaterMembers()) {
+            erasedVolunteerEndpoints.add(source);
+        }
+    }
+
+    /** Returns whether this founder has lost a roster whose later members may be the other side of a split. */
     public boolean hasLostLaterMembers() {
-        int laterCount = minFormerTableSize - context.getFounders().size();
-        return lacksTable()
-                && context.isFounder(context.getOwnPosition())
-                && context.network().recovery() == null
+        return lacksTable() && mayLaterMembersServeAlone();
+    }
+
+    private boolean mayLaterMembersServeAlone() {
+        int laterCount = minFormerTableSize - context.getFounders().size() - erasedVolunteerEndpoints.size();
+        return context.isFounder(context.getOwnPosition())
                 && laterCount > 0
                 && new TableReachability(minFormerTableSize, laterCount).isSplit();
     }
@@ -179,6 +203,21 @@ public final class LocalRoster {
         leaseMonotonicMillis = Long.MIN_VALUE / 2;
         silencePending = true;
         initializeRoster(removeLostMembers(roster), Origin.BACKUP);
+    }
+
+    /**
+     * Restores the {@code roster} of seeds that have no table themselves, once they have voted for it for the backup timeout, in which
+     * they may restore a newer one. Their polls need the votes of its erased members.
+     */
+    public void offerRestoredRoster(Roster roster) {
+        if (!roster.equals(offeredRoster)) {
+            offeredRoster = roster;
+            offerMillis = context.getMonotonicMillis();
+        }
+        if (context.getMonotonicMillis() - offerMillis > BACKUP_TIMEOUT_MILLIS
+                && roster.findMember(context.identity().key()) != null) {
+            initializeRoster(roster, Origin.BACKUP);
+        }
     }
 
     public int getRestoreCount() {
@@ -220,6 +259,11 @@ public final class LocalRoster {
         return leaseMonotonicMillis + SlotSchedule.MAX_READ_LAG_MILLIS - context.getMonotonicMillis();
     }
 
+    /** Returns for how much longer answers can count in this roster's table without another poll. */
+    public long getReadableLeftMillis() {
+        return Math.max(getReadLeaseLeftMillis(), Math.max(0, SlotSchedule.MAX_VIEW_LAG_MILLIS - getAgeMillis()));
+    }
+
     /**
      * Notes that others may be finding this floodfill silent. They probe a suspect only now and then, so a later silence may
      * remove it sooner than the removal delay, and the polls of that delay extend no lease.
@@ -248,6 +292,11 @@ public final class LocalRoster {
     public void recordContact(long monotonicMillis) {
         silencePending |= isLongSilenceAt(monotonicMillis);
         contactMillis = monotonicMillis;
+    }
+
+    /** Returns whether the next poll ends a restart or a long silence. */
+    public boolean isReturning() {
+        return silencePending || isLongSilenceAt(context.getMonotonicMillis());
     }
 
     private boolean isLongSilenceAt(long monotonicMillis) {
@@ -328,7 +377,7 @@ public final class LocalRoster {
     /** Liars can dispute an entry, so that counts only once, and only after a silence of which this floodfill knows (R14). */
     private void updateRemovalDeadline(@Nullable Member previousEntry, boolean ownEntryDisputed) {
         long nowMillis = context.getMonotonicMillis();
-        boolean wasSilent = silencePending || isLongSilenceAt(nowMillis);
+        boolean wasSilent = isReturning();
         silencePending = false;
         if (findOwnEntry() == null && (wasSilent || previousEntry != null)) {
             // A floodfill that was running at its removal may have been kept by some others, whose votes prolong old

@@ -21,7 +21,9 @@ public enum MembershipMessage {
     CHECK_LISTING,
     CHECK_LOSS,
     GET_AGE,
-    GET_FORMER_MEMBERS;
+    GET_FORMER_MEMBERS,
+    CHECK_REMOVAL,
+    REPORT_ROSTER_LOSS;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

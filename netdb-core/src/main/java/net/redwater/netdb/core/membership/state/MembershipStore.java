@@ -8,7 +8,7 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
-/** The rows of the {@code MEMBERSHIP} table. Peers can restore all of them, so no write is waited for. */
+/** The rows of the {@code MEMBERSHIP} table. Only the write of a prepared removal is waited for, because peers can restore the others. */
 public final class MembershipStore {
     /** A row's key is the kind's code and a position, which is 0 for the kinds that have one row. */
     public enum RowKind {
@@ -23,7 +23,9 @@ public final class MembershipStore {
         LOSS_START('l'),
         ROSTER_BACKUP('b'),
         OBSOLETE_BACKUP_TIME('w'),
-        RECOVERY_TIME('d');
+        RECOVERY_TIME('d'),
+        PREPARED_REMOVAL('p'),
+        BACKUP_ISSUE('i');
 
         private final int code;
 
@@ -51,9 +53,11 @@ public final class MembershipStore {
     }
 
     public void put(RowKind kind, long position, byte[] value) {
-        context.environment()
-                .storage()
-                .put(Storage.Table.MEMBERSHIP, createKey(kind, position), value, Storage.WriteCallback.NONE);
+        put(kind, position, value, Storage.WriteCallback.NONE);
+    }
+
+    public void put(RowKind kind, long position, byte[] value, Storage.WriteCallback callback) {
+        context.environment().storage().put(Storage.Table.MEMBERSHIP, createKey(kind, position), value, callback);
     }
 
     public List<Long> loadTimes(RowKind kind) {

@@ -8,7 +8,7 @@ import net.redwater.netdb.core.routing.FloodfillTable;
  * established by then, because a listing precedes its activation by more than it takes to detect a split.
  */
 public final class SplitState {
-    private static final long NOT_SPLIT = Long.MAX_VALUE;
+    public static final long NOT_SPLIT = Long.MAX_VALUE;
 
     private final MembershipContext context;
     private final MembershipStore store;
@@ -27,10 +27,22 @@ public final class SplitState {
         return startWallMillis != NOT_SPLIT;
     }
 
-    public void setSplit(boolean split) {
-        if (split && !isSplit()) {
-            startWallMillis = context.getWallMillis();
+    public long getStartWallMillis() {
+        return startWallMillis;
+    }
+
+    /** Takes over an earlier start that other floodfills report. The counts in its common table then decide whether the split lasts. */
+    public void adoptStart(long wallMillis) {
+        if (wallMillis < startWallMillis) {
+            startWallMillis = wallMillis;
             store.putTime(MembershipStore.RowKind.SPLIT_START, startWallMillis);
+        }
+    }
+
+    /** {@code delayMillis} is the time by which a new split was detected late. */
+    public void setSplit(boolean split, long delayMillis) {
+        if (split && !isSplit()) {
+            adoptStart(context.getWallMillis() - delayMillis);
         } else if (!split && isSplit()) {
             startWallMillis = NOT_SPLIT;
             store.delete(MembershipStore.RowKind.SPLIT_START, 0);
@@ -39,7 +51,12 @@ public final class SplitState {
 
     /** Returns the table of {@code roster} without the members that were established during the split. */
     public FloodfillTable getCommonTable(Roster roster) {
-        int stage = roster.getStage(Math.min(startWallMillis, context.getWallMillis()));
+        return getCommonTable(roster, startWallMillis);
+    }
+
+    /** Returns the common table of a split that began at the wall time {@code splitStartMillis}. */
+    public FloodfillTable getCommonTable(Roster roster, long splitStartMillis) {
+        int stage = roster.getStage(Math.min(splitStartMillis, context.getWallMillis()));
         return context.cache()
                 .getTable(context.getCrypto(), roster, stage == 0 ? roster.getStage(context.getWallMillis()) : stage);
     }

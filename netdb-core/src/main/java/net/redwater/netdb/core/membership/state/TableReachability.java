@@ -10,7 +10,11 @@ public record TableReachability(int memberCount, int silentCount) {
 
     /** Returns whether the silent members, if they run behind a partition, find themselves {@link #isCutOff cut off}. */
     public boolean allowsRemovals() {
-        return 3 * silentCount < memberCount && silentCount < MAX_SILENT_COUNT;
+        return hasOverTwoThirds() && silentCount < MAX_SILENT_COUNT;
+    }
+
+    public boolean hasOverTwoThirds() {
+        return 3 * silentCount < memberCount;
     }
 
     public boolean isCutOff() {
@@ -29,7 +33,11 @@ public record TableReachability(int memberCount, int silentCount) {
 
     /** Returns whether the silent members could keep their table current, and make a read in it, which takes half of a group. */
     public boolean isSplit() {
-        return !allowsRemovals() && 2 * silentCount >= Math.min(memberCount, ReplicaGroups.GROUP_SIZE);
+        return !allowsRemovals() && maySilentMembersRead();
+    }
+
+    public boolean maySilentMembersRead() {
+        return 2 * silentCount >= Math.min(memberCount, ReplicaGroups.GROUP_SIZE);
     }
 
     /** Returns whether some keys cannot be saved, if {@code optedOutCount} of the reachable members refuse stores. */

@@ -49,6 +49,19 @@ public final class TableTimeline {
         updateTables(roster);
     }
 
+    /** Keeps saves counting in {@code commonTable} for another view lag, because the other side of a split reads in it (R15). */
+    public void retainTable(Roster roster, FloodfillTable commonTable) {
+        if (commonTable.equals(table)) {
+            return;
+        }
+        retiredTables.removeIf(retired -> retired.table().equals(commonTable));
+        if (retiredTables.size() == MAX_RETIRED_TABLES) {
+            retiredTables.remove(0);
+        }
+        retiredTables.add(0, new RetiredTable(commonTable, context.getMonotonicMillis() + getRetentionMillis()));
+        updateTables(roster);
+    }
+
     void updateTables(Roster roster) {
         long nowMillis = context.getMonotonicMillis();
         int stage = roster.getStage(context.getWallMillis());
@@ -86,9 +99,8 @@ public final class TableTimeline {
         if (stage < roster.getLastStage()) {
             delayMillis = roster.getStageEndMillis(stage) - context.getWallMillis();
         }
-        if (!retiredTables.isEmpty()) {
-            delayMillis =
-                    Math.min(delayMillis, retiredTables.get(0).expiryMonotonicMillis() - context.getMonotonicMillis());
+        for (RetiredTable retired : retiredTables) {
+            delayMillis = Math.min(delayMillis, retired.expiryMonotonicMillis() - context.getMonotonicMillis());
         }
         timer.cancel();
         timer = Cancellable.NONE;
