@@ -56,6 +56,19 @@ final class AntiEntropy {
 
     /** Sets what later sessions copy, and from whom. */
     void setPeers(ReplicaRange newRange, Map<Long, Contact> contactsByPosition) {
+        if (newRange.isEmpty() && !range.isEmpty()) {
+            // The peers may have dropped this floodfill because they were restored, which the tokens in a last session
+            // prove.
+            peersByPosition
+                    .values()
+                    .forEach(peer -> reconciler.reconcileRange(
+                            peer.contact,
+                            new Reconciler.Progress(),
+                            range,
+                            false,
+                            routingKey -> Set.of(),
+                            report -> {}));
+        }
         range = newRange;
         peersByPosition.forEach((position, peer) -> {
             if (!contactsByPosition.containsKey(position)) {

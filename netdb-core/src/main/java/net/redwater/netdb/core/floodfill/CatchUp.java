@@ -93,8 +93,9 @@ final class CatchUp {
                 long overdueMillis = gap.startMillis() + GapEvaluator.SLOW_PEER_TIMEOUT_MILLIS;
                 nextGapEvaluationMillis =
                         Math.min(nextGapEvaluationMillis, nowMillis < overdueMillis ? overdueMillis : endMillis);
-            } else if (gap.isRestart() && !evaluator.hasReadyQuorum(gap)) {
-                // The restarts may have been rollbacks, which only the peers that were missing can show.
+            } else if (gap.isRestart() && (evaluator.isNetworkRestart() || !evaluator.hasReadyQuorum(gap))) {
+                // The restarts may have been rollbacks, also those of the replicas that are ready by now. Only the
+                // missing peers can show that.
                 antiEntropy.expediteFirstReports();
             }
         }

@@ -108,7 +108,10 @@ final class DiskVerifier {
     }
 
     WriteToken.Exchange createTokens(long peerPosition) {
-        return new WriteToken.Exchange(createOwnToken(), getToken(peerPosition), getRestartAgeMillis());
+        WriteToken own = createOwnToken();
+        // A new counter would replace the one that the peer remembers, which may prove a rollback.
+        return new WriteToken.Exchange(
+                hasHeard(peerPosition) ? own : WriteToken.NONE, getToken(peerPosition), getRestartAgeMillis());
     }
 
     /** Remembers {@code token} at once. {@code callback} learns whether it, or a later one, is durable. */

@@ -77,6 +77,9 @@ final class ReadinessTracker {
     /** Until the observers have been asked for a proof of a rollback, this floodfill tells no peer that its disk was kept. */
     private boolean awaitingObservers;
 
+    /** Sessions count toward a new gap only from this time: 3 s after the start, or after a late proof of a rollback. */
+    private long minSessionMillis;
+
     private boolean lossHandled;
     private int handledRestoreCount;
 
@@ -115,6 +118,7 @@ final class ReadinessTracker {
                         "Catch-ups after a restart, a lost disk or a change of the floodfill table.");
         processStartMillis = diskVerifier.getStartMillis();
         servedCatchUpMillis = processStartMillis;
+        minSessionMillis = processStartMillis + StoreQuery.ATTEMPT_MILLIS;
         table = membership.getTable();
         firstStartUnverified = state.isFirstStart();
         diskVerifier.setListener(this::handlePeerNews);
@@ -354,6 +358,10 @@ final class ReadinessTracker {
             updateCoverage();
         }
         if (diskVerifier.isRolledBack() && !lossHandled) {
+            if (state.isWriting()) {
+                // Replicas that were restored together are ready too, until the same peer has shown them their proofs.
+                minSessionMillis = getNowMillis() + StoreQuery.ATTEMPT_MILLIS;
+            }
             handleLoss(plannedTables);
         } else if (firstStartUnverified) {
             verifyFirstStart();
@@ -473,7 +481,7 @@ final class ReadinessTracker {
     }
 
     private long getMinGapStartMillis() {
-        return Math.max(getNowMillis(), processStartMillis + StoreQuery.ATTEMPT_MILLIS);
+        return Math.max(getNowMillis(), minSessionMillis);
     }
 
     private GapEvaluator createEvaluator() {

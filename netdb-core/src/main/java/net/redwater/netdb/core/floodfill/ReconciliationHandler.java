@@ -54,6 +54,8 @@ final class ReconciliationHandler {
 
     void handleReconcile(IncomingRequest request) {
         ReconcileQuery query = ReconcileQuery.decode(request.getPayload());
+        // The token is authentic whoever sends it, and a restored table lacks the members that were admitted since.
+        diskVerifier.handleOwnToken(query.requesterPosition(), query.tokens().receiver());
         if (!admitRequester(request, query.requesterPosition())) {
             return;
         }

@@ -1,0 +1,167 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.presence.FloodfillMode;
+import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Most floodfills are restored together, and those that remember their later state are heard only after the catch-up. */
+class LateRollbackProofTest {
+    private static final int FOUNDER_COUNT = 13;
+
+    @Test
+    void observersWithoutTheRecordProveTheRollbackWhenTheyReturn() {
+        Fixture fixture = new Fixture(1);
+        SimulatedNetwork network = fixture.network;
+        ServiceIdentity service = Stream.generate(network::createService)
+                .limit(50)
+                .min(Comparator.comparingInt(
+                        candidate -> fixture.getReplicas(candidate).size()))
+                .orElseThrow();
+        List<SimulatedRouter> observers = fixture.floodfills.stream()
+                .filter(router -> !fixture.getReplicas(service).contains(router))
+                .limit(2)
+                .toList();
+        List<SimulatedRouter> restored = fixture.floodfills.stream()
+                .filter(router -> !observers.contains(router))
+                .toList();
+        network.advanceTime(10_000);
+        List<Integer> backupIds =
+                restored.stream().map(SimulatedRouter::createBackup).toList();
+        DirectoryAssertions.assertSaved(fixture.host, service, network.createRecord());
+        network.advanceTime(45_000);
+        network.partitionRouters(observers);
+        fixture.restoreBackups(restored, backupIds);
+        network.advanceTime(20_000);
+
+        network.removePartitions();
+        network.advanceTime(5000);
+
+        assertThat(observers).hasSize(2);
+        assertThat(fixture.reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void volunteerThatARestoreHasDroppedProvesItWhenItReturns() {
+        Fixture fixture = new Fixture(1);
+        List<ServiceIdentity> services = fixture.restoreToBeforeAnAdmission();
+        fixture.network.partitionRouters(List.of(fixture.floodfills.get(fixture.floodfills.size() - 1)));
+        fixture.network.advanceTime(40_000);
+
+        fixture.network.removePartitions();
+        fixture.network.advanceTime(10_000);
+
+        assertThat(fixture.lookUpServices(services))
+                .hasSameSizeAs(services)
+                .doesNotContain(OperationResult.Status.NOT_FOUND);
+    }
+
+    /** In about one network of nine, the volunteer polls before the catch-up ends. */
+    @Test
+    @KnownIssue(bug = "257", failure = "lookups after the restore")
+    void restoreToBeforeAnAdmissionDeniesNoRecord() {
+        for (long seed = 1; seed <= 4; seed++) {
+            Fixture fixture = new Fixture(seed);
+            List<ServiceIdentity> services = fixture.restoreToBeforeAnAdmission();
+            fixture.network.advanceTime(4000);
+
+            assertThat(fixture.lookUpServices(services))
+                    .as("lookups after the restore")
+                    .doesNotContain(OperationResult.Status.NOT_FOUND);
+        }
+    }
+
+    @Test
+    @KnownIssue(bug = "257", failure = "table after the restore")
+    void volunteerStaysListedAfterARestoreToBeforeItsAdmission() {
+        Fixture fixture = new Fixture(1);
+        fixture.restoreToBeforeAnAdmission();
+        fixture.network.advanceTime(60_000);
+
+        assertThat(fixture.reader.getNode().getMembership().getTable().size())
+                .as("table after the restore")
+                .isEqualTo(fixture.floodfills.size());
+    }
+
+    private static final class Fixture {
+        final SimulatedNetwork network;
+        final List<SimulatedRouter> floodfills;
+        final SimulatedRouter host;
+        final SimulatedRouter reader;
+
+        Fixture(long seed) {
+            NetworkParameters defaults = NetworkParameters.createDefault(1);
+            network = SimulatedNetwork.builder()
+                    .seed(seed)
+                    .floodfillCount(FOUNDER_COUNT)
+                    .parameters(new NetworkParameters(
+                            1,
+                            1000,
+                            defaults.serviceLifetimeMillis(),
+                            defaults.routerLifetimeMillis(),
+                            defaults.maxClockSkewMillis(),
+                            false))
+                    .start();
+            floodfills = new ArrayList<>(network.getRouters().subList(0, FOUNDER_COUNT));
+            host = network.getRouter(FOUNDER_COUNT);
+            reader = network.getRouter(FOUNDER_COUNT + 1);
+        }
+
+        /** The backups have a later member, because founders without one would restore the roster from the volunteer. */
+        List<ServiceIdentity> restoreToBeforeAnAdmission() {
+            admitVolunteer();
+            List<SimulatedRouter> restored = List.copyOf(floodfills);
+            List<Integer> backupIds =
+                    restored.stream().map(SimulatedRouter::createBackup).toList();
+            admitVolunteer();
+            List<ServiceIdentity> services =
+                    Stream.generate(network::createService).limit(12).toList();
+            services.forEach(service -> DirectoryAssertions.assertSaved(host, service, network.createRecord()));
+            restoreBackups(restored, backupIds);
+            return services;
+        }
+
+        void admitVolunteer() {
+            SimulatedRouter volunteer = network.addRouter(Reachability.PUBLIC, FloodfillMode.ON);
+            volunteer.start();
+            floodfills.add(volunteer);
+            network.runUntil(() -> host.getNode().getMembership().getTable().size() == floodfills.size(), 200_000);
+            network.advanceTime(70_000);
+        }
+
+        void restoreBackups(List<SimulatedRouter> routers, List<Integer> backupIds) {
+            host.crash();
+            routers.forEach(SimulatedRouter::crash);
+            // A request that is still in flight would carry a proof.
+            network.advanceTime(500);
+            IntStream.range(0, routers.size())
+                    .forEach(index -> routers.get(index).restoreBackup(backupIds.get(index)));
+            routers.forEach(SimulatedRouter::start);
+        }
+
+        List<SimulatedRouter> getReplicas(ServiceIdentity service) {
+            return network.resolveContacts(
+                    reader.getNode().getReplicas(service.address().getKey()).getMembers());
+        }
+
+        List<OperationResult.Status> lookUpServices(List<ServiceIdentity> services) {
+            List<OperationResult.Status> statuses = new ArrayList<>();
+            services.forEach(service ->
+                    reader.getClient().lookup(service.address(), result -> statuses.add(result.getStatus())));
+            network.advanceTime(10_000);
+            return statuses;
+        }
+    }
+}
