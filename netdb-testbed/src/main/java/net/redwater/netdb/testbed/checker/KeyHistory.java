@@ -122,7 +122,7 @@ final class KeyHistory {
     }
 
     /**
-     * Returns {@code save} if it is unexpired when {@code lookup} ends, or else null. A clock error beyond the tolerated one counts only if
+     * Returns {@code save} if it is unexpired when {@code lookup} ends, and so is every later save, or else null. A clock error beyond the tolerated one counts only if
      * half of the floodfills share it: the reader's for any result but REJECTED, and that of a later publish for a failure.
      */
     @Nullable
@@ -134,13 +134,16 @@ final class KeyHistory {
         if (save == null || save.expiresAtMillis() <= cutoffMillis) {
             return null;
         }
-        boolean replacedByExpired = !lookup.isAnswer()
+        boolean replacedByExpired = !lookup.isFound()
                 && publishesByVersion.headMap(save.version()).values().stream()
                         .flatMap(List::stream)
                         .anyMatch(newer -> newer.startMicros() <= lookup.endMicros()
                                 && !isResumedAfter(save, newer)
                                 && clocks.getExpiryMillis(newer) <= cutoffMillis
-                                && truth.sharesMajorityClockError(newer));
+                                && ((newer.outcome().isSave()
+                                                && !clocks.isExpiredAtStart(newer)
+                                                && lookup.outcome() != Outcome.REJECTED)
+                                        || (!lookup.isAnswer() && truth.sharesMajorityClockError(newer))));
         return replacedByExpired ? null : save;
     }
 

@@ -193,6 +193,21 @@ class AnswerCheckerTest {
         assertThat(countWrongAnswers()).isEqualTo(wrongAnswerCount);
     }
 
+    /** The second save is dated 40 s before the first, which expires at 680 s. */
+    @Test
+    void acceptsTheDenialOfAConfirmedSaveOnceAnUnconfirmedSuccessorHasExpired() {
+        long version = run.addSave(20, true) + 1;
+        run.addPublish(
+                22,
+                version,
+                new OperationResult.Saved(
+                        SyntheticRecords.createRecord(version, SyntheticRun.toMicros(-20) / 1000), false));
+        run.addLookup(630, new OperationResult.NotFound(true));
+        run.addLookup(650, new OperationResult.NotFound(true));
+
+        assertThat(run.countFindings(FindingKind.CONFIRMED_READ)).isOne();
+    }
+
     /** The failed publish is dated 40 s before the save, which expires at 670 s. */
     @Test
     void isNotExcusedByTheExpiryOfAVersionThatWasNotSaved() {
