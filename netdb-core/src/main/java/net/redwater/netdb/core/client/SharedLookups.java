@@ -58,6 +58,12 @@ final class SharedLookups {
         return context.environment().clock().getRunningMillis();
     }
 
+    /** A failure with a last known record cannot be returned later, because the record may expire meanwhile. */
+    private static boolean isEmptyFailure(OperationResult result) {
+        return result instanceof OperationResult.Busy
+                || (result instanceof OperationResult.Unavailable unavailable && unavailable.lastKnown() == null);
+    }
+
     private static final class Call {
         final Consumer<OperationResult> callback;
         final long startMillis;
@@ -83,6 +89,9 @@ final class SharedLookups {
         /** Null unless this lookup waits for an earlier one to end. */
         private @Nullable Cancellable deferralTimer;
 
+        /** The result of the first operation, if that has timed out before the deadline of some calls. */
+        private @Nullable OperationResult timeoutResult;
+
         SharedLookup(LookupTarget target, List<SharedLookup> lookups) {
             this.target = target;
             this.lookups = lookups;
@@ -107,7 +116,10 @@ final class SharedLookups {
             if (leftMillis > 0) {
                 call.timer = context.schedule(leftMillis, () -> scheduleTimeout(call));
             } else {
-                finishCall(call, TimeoutCause.describeTimeout(context, true, 0, 0));
+                finishCall(
+                        call,
+                        Objects.requireNonNullElseGet(
+                                timeoutResult, () -> TimeoutCause.describeTimeout(context, true, 0, 0)));
             }
         }
 
@@ -132,7 +144,7 @@ final class SharedLookups {
         }
 
         /**
-         * The calls of one deferral share the deadline of the first, and so the operation's result at its timeout. Older calls have waited for a
+         * The calls of one deferral share an operation with the deadline of the first, and so its result at that timeout. Older calls have waited for a
          * permit, and keep their timers.
          */
         private void start() {
@@ -145,7 +157,30 @@ final class SharedLookups {
                     startMillis = Math.min(startMillis, call.startMillis);
                 }
             }
-            operation = starter.start(target, ticket, getRunningMillis() - startMillis, this::handleResult);
+            long deadlineMillis = startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
+            operation = starter.start(target, ticket, getRunningMillis() - startMillis, result -> {
+                if (getRunningMillis() >= deadlineMillis && isEmptyFailure(result)) {
+                    retryLaterCalls(result);
+                } else {
+                    handleResult(result);
+                }
+            });
+        }
+
+        /** Starts a second operation for the calls that have time left. Unless it answers, each gets {@code result} at its own deadline. */
+        private void retryLaterCalls(OperationResult result) {
+            timeoutResult = result;
+            for (Call call : List.copyOf(calls)) {
+                call.timer.cancel();
+                scheduleTimeout(call);
+            }
+            if (!calls.isEmpty()) {
+                operation = starter.start(
+                        target,
+                        ticket,
+                        getRunningMillis() - calls.getLast().startMillis,
+                        retryResult -> handleResult(isEmptyFailure(retryResult) ? result : retryResult));
+            }
         }
 
         private void handleResult(OperationResult result) {

@@ -60,7 +60,7 @@ class SharedLookupTest {
     }
 
     @Test
-    void everyWaitingCallEndsInTheSecondBeforeItsDeadline() {
+    void everyWaitingCallEndsAtItsDeadline() {
         holdQueries();
         List<Long> durationsMillis = new ArrayList<>();
         for (int index = 0; index < 30; index++) {
@@ -72,7 +72,22 @@ class SharedLookupTest {
         }
         fixture.advanceTime(10_000);
 
-        assertThat(durationsMillis).hasSize(30).allMatch(millis -> millis >= 8300 && millis <= 9300);
+        assertThat(durationsMillis).hasSize(30).containsOnly(9300L);
+    }
+
+    @Test
+    void callThatSharesAnOperationIsAnsweredAfterThatHasTimedOut() {
+        fixture.publish(1);
+        holdQueries();
+        IntStream.range(0, 3).forEach(index -> startLookup());
+        fixture.advanceTime(900);
+        startLookup();
+        fixture.advanceTime(8399);
+
+        fixture.getClosest().forEach(router -> router.handlerOverrides.remove(RequestType.LOOKUP));
+        fixture.advanceTime(900);
+
+        assertThat(results).hasSize(4).last().isInstanceOf(OperationResult.Found.class);
     }
 
     @Test
