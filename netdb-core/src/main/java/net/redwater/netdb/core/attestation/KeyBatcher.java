@@ -34,6 +34,7 @@ final class KeyBatcher {
     private final ProxyContext context;
     private final ProxiedKey key;
     private final ClosestGroupHealth closestGroup;
+    private final BatchBackoff backoff;
     private List<PendingQuery> openBatch = new ArrayList<>();
     private long deadlineMillis;
     private Cancellable timer = Cancellable.NONE;
@@ -48,6 +49,7 @@ final class KeyBatcher {
         this.context = context;
         key = new ProxiedKey(context, routingKey);
         closestGroup = new ClosestGroupHealth(context.environment().random());
+        backoff = new BatchBackoff(context.environment().random());
     }
 
     void addQuery(IncomingRequest request, ProxyQuery query) {
@@ -58,6 +60,7 @@ final class KeyBatcher {
             return;
         }
         openBatch.add(new PendingQuery(request, query, context.getMonotonicMillis()));
+        backoff.recordQuery();
         int batchSize = openBatch.size();
         if (batchSize == 1) {
             deadlineMillis = context.getMonotonicMillis() + BatchWindow.MAX_MILLIS;
@@ -91,7 +94,7 @@ final class KeyBatcher {
                         key.schedule.getDueAtMillis(ReplicaSchedule.selectMembers(quorums, rankedMembers))));
         if (nowMillis < dueAtMillis) {
             scheduleBatch(dueAtMillis - nowMillis);
-        } else if (context.budget().acquireBatch(openBatch.size())) {
+        } else if (backoff.allowsBatch(nowMillis) && context.budget().acquireBatch(openBatch.size())) {
             if (firstBatchAtMillis == Long.MIN_VALUE) {
                 firstBatchAtMillis = nowMillis + computeStartDelayMillis();
             }
@@ -134,6 +137,7 @@ final class KeyBatcher {
     private void sendBatch(ReplicaGroups groups, List<Quorum> quorums, List<Contact> rankedMembers) {
         long nowMillis = context.getMonotonicMillis();
         context.counters().batches().increment();
+        backoff.recordBatch();
         List<PendingQuery> batch = closeBatch();
         key.schedule.recordLookups(batch.stream()
                 .mapToDouble(pending -> pending.query().getWeight())
@@ -146,6 +150,8 @@ final class KeyBatcher {
                     if (awaitsClosestGroup) {
                         recordSigners(groups, attestations.keySet());
                     }
+                    backoff.recordResult(
+                            Quorum.areMet(quorums, attestations::containsKey), context.getMonotonicMillis());
                     collectionMillis += ((double) (context.getMonotonicMillis() - nowMillis) - collectionMillis) / 4;
                     answerBatch(batch, tree::getPath, attestations);
                     if (!openBatch.isEmpty()) {

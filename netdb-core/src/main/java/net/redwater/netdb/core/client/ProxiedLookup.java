@@ -53,6 +53,12 @@ final class ProxiedLookup {
     private boolean invalidAnswerReceived;
     private boolean refused;
 
+    /** Whether the latest request drew its proxies from all ranks. */
+    private boolean usesAllRanks;
+
+    /** Whether a proxy has answered without attestations since the latest request. */
+    private boolean batchFailed;
+
     ProxiedLookup(ClientContext context, RecordKey key, RoutingKey routingKey, ReadTally tally, long startMillis) {
         this.context = context;
         this.key = key;
@@ -139,7 +145,10 @@ final class ProxiedLookup {
     private @Nullable Request createProxyRequest(
             Attempt attempt, ReplicaGroups groups, Referral referral, HotKeys.Route route) {
         // The key's other clients fill the batches of the first-ranked proxies, but those may be hostile.
-        boolean usesAllRanks = attempt.startMillis() - startMillis >= ALL_RANKS_DELAY_MILLIS;
+        // After a failed batch, a proxy with few clients postpones its next ones, so only the first ranks may be asking
+        // the replicas.
+        usesAllRanks = attempt.startMillis() - startMillis >= ALL_RANKS_DELAY_MILLIS && !(usesAllRanks && batchFailed);
+        batchFailed = false;
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
         // With a redundant proxy, a silent, stalling or distant one causes no delay.
@@ -215,6 +224,7 @@ final class ProxiedLookup {
         if (!tally.recordAttestedAnswers(attempt, answers, record)) {
             // An honest proxy whose batch failed sends no attestations. Asking more proxies would add to the cause.
             invalidAnswerReceived |= !answer.attestations().isEmpty();
+            batchFailed |= answer.attestations().isEmpty();
             return false;
         }
         windowMillis = answer.windowMillis();

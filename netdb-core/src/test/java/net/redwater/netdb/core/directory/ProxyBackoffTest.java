@@ -1,0 +1,96 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.attestation.ProxyAnswer;
+import net.redwater.netdb.core.attestation.ProxyRanking;
+import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+
+/** Batches fail, as they do while the processors of the key's replicas are saturated (O5). */
+class ProxyBackoffTest extends ProxyTestBase {
+    ProxyBackoffTest() {
+        super(130);
+        fixture.publish(1);
+    }
+
+    @Test
+    void proxyWithFewClientsBacksOffUntilABatchSucceeds() {
+        overrideHandlers(replicas, RequestType.ATTEST, request -> {});
+
+        sendQueries(60, 500);
+
+        assertThat(sumCounters("proxy_batches")).as("batches in 30 s").isBetween(4L, 8L);
+        replicas.forEach(replica -> replica.handlerOverrides.remove(RequestType.ATTEST));
+        sendQueries(20, 500);
+        assertThat(sendQueries(10, 500)).hasSize(10).allMatch(ProxyBackoffTest::hasAttestations);
+    }
+
+    @Test
+    void proxyWithManyClientsContinuesItsBatches() {
+        overrideHandlers(replicas, RequestType.ATTEST, request -> {});
+        sendQueries(400, 50);
+
+        replicas.forEach(replica -> replica.handlerOverrides.remove(RequestType.ATTEST));
+
+        assertThat(sendQueries(40, 50)).hasSize(40).allMatch(ProxyBackoffTest::hasAttestations);
+    }
+
+    /** The first ranks have enough clients to continue their batches, while all other proxies postpone theirs. */
+    @Test
+    void lateLookupsReturnToTheFirstRanksAfterAFailedBatch() {
+        referral = new Referral(24, 100);
+        keepKeyHot();
+        overrideHandlers(replicas, RequestType.PROXY, IncomingRequest::shedHotKeyQuery);
+        byte[] failure = new ProxyAnswer(1000, List.of(), List.of(), new byte[0]).encode();
+
+        List<Contact> askedProxies = new ArrayList<>();
+        for (DirectoryFixture.Router proxy : proxies) {
+            proxy.handlerOverrides.put(RequestType.PROXY, request -> {
+                askedProxies.add(proxy.contact);
+                request.reply(new byte[0], failure);
+            });
+        }
+
+        List<Contact> lateProxies = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            client.lookup(fixture.records.service.address(), result -> {});
+            fixture.advanceTime(3100);
+            askedProxies.clear();
+            fixture.advanceTime(7000);
+            lateProxies.addAll(askedProxies);
+        }
+
+        List<Contact> firstRanks = ProxyRanking.findProxies(
+                fixture.table,
+                fixture.routingKey,
+                fixture.table.getReplicas(fixture.routingKey).getMembers(),
+                referral.proxyCount());
+        assertThat((double) lateProxies.stream().filter(firstRanks::contains).count() / lateProxies.size())
+                .as("fraction of the late queries that go to the first 24 of about 120 ranks")
+                .isBetween(0.3, 0.7);
+    }
+
+    private List<Response> sendQueries(int queryCount, long intervalMillis) {
+        List<Response> responses = new ArrayList<>();
+        for (int index = 0; index < queryCount; index++) {
+            sendProxyQuery(fixture.routingKey, responses::add);
+            fixture.advanceTime(intervalMillis);
+        }
+        fixture.advanceTime(2000);
+        return responses;
+    }
+
+    private static boolean hasAttestations(Response response) {
+        return response.replies().stream()
+                .anyMatch(reply -> reply.attachment() != null
+                        && !ProxyAnswer.decode(reply.attachment())
+                                .attestations()
+                                .isEmpty());
+    }
+}
