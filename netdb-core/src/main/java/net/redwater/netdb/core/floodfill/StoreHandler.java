@@ -40,6 +40,9 @@ final class StoreHandler implements RequestHandler {
     /** The uplink's queue delay from which this replica leaves the flood to others if it can. */
     private static final long CONGESTED_DELAY_MILLIS = 20;
 
+    /** Bounds the burst of overpaid stores. */
+    private static final int MAX_SURPLUS_BITS = 3;
+
     private final Environment environment;
     private final LoadControl loadControl;
     private final RecordAdmission admission;
@@ -167,7 +170,7 @@ final class StoreHandler implements RequestHandler {
             return true;
         }
         if (isPaid(waiter.query, pricing.getLoadPriceBits())) {
-            if (loadControl.getShare(TrafficClass.FLOOD).getPressure() < 1) {
+            if (loadControl.getShare(TrafficClass.FLOOD).getPressure(computeBurstFactor(waiter.query)) < 1) {
                 return true;
             }
             pricing.recordOverload();
@@ -176,6 +179,16 @@ final class StoreHandler implements RequestHandler {
             refuseAsBusy(waiter, pricing.getPriceBits(waiter.query.routingKey(), true));
         }
         return false;
+    }
+
+    /**
+     * Stores that pay just the load price keep the flood share full, and a save needs room on most replicas at once. So each bit above
+     * that price admits a store at a higher level of the share.
+     */
+    private int computeBurstFactor(StoreQuery query) {
+        int priceBits = pricing.getLoadPriceBits();
+        int surplusBits = priceBits == 0 ? 0 : ProofOfWork.countBits(environment.crypto(), query) - priceBits;
+        return 1 + Math.max(0, Math.min(MAX_SURPLUS_BITS, surplusBits));
     }
 
     private boolean isBacklogged() {

@@ -37,6 +37,11 @@ public final class Share {
 
     /** Returns 0 for an idle share, and 1 or more if it can neither use its reservation nor borrow. */
     public double getPressure() {
+        return getPressure(1);
+    }
+
+    /** Like {@link #getPressure()}, for a request that may use {@code burstFactor} times the reservation's burst. Its rate is the same. */
+    public double getPressure(int burstFactor) {
         long nowMillis = getNowMillis();
         if (uplink.isSaturated(nowMillis) && trafficClass != TrafficClass.MEMBERSHIP) {
             return FairAdmission.MAX_PRESSURE;
@@ -51,7 +56,7 @@ public final class Share {
             // return.
             reservation.limitLevel(BURST_MILLIS * Math.max(backlogRatio, FairAdmission.TARGET_PRESSURE));
         }
-        double pressure = Math.min(backlogRatio, reservation.getLevel(nowMillis) / BURST_MILLIS);
+        double pressure = Math.min(backlogRatio, reservation.getLevel(nowMillis) / BURST_MILLIS / burstFactor);
         return trafficClass == TrafficClass.REFUSAL ? pressure : Math.max(pressure, backlogRatio / MAX_BACKLOG_RATIO);
     }
 
