@@ -13,6 +13,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,13 +78,21 @@ class LoadControlTest {
 
     @Test
     void floodsDoNotDisplaceShortBurstsOfLookups() {
-        assertThat(countAdmittedLookups(true)).isGreaterThan(countAdmittedLookups(false) * 97 / 100);
+        assertThat(countAdmittedLookups(300, true)).isGreaterThan(countAdmittedLookups(300, false) * 97 / 100);
     }
 
-    private int countAdmittedLookups(boolean offersFloods) {
+    @Test
+    @KnownIssue(bug = "I-81", failure = "lookups admitted beside floods")
+    void floodsDoNotDisplaceLongBurstsOfLookups() {
+        assertThat(countAdmittedLookups(600, true))
+                .as("lookups admitted beside floods")
+                .isGreaterThan(countAdmittedLookups(600, false) * 95 / 100);
+    }
+
+    private int countAdmittedLookups(int burstMillis, boolean offersFloods) {
         int lookupCount = 0;
         for (int millis = 0; millis < 30_000; millis++) {
-            for (int count = 0; millis % 1000 < 300 && count < 5; count++) {
+            for (int count = 0; millis % 1000 < burstMillis && count < 5; count++) {
                 lookupCount += offerRequest(TrafficClass.LOOKUP, random.nextLong(), drawSource()) ? 1 : 0;
             }
             if (offersFloods) {

@@ -171,14 +171,8 @@ class RelayOverloadTest {
         LoadControl relay = network.getRelay(tunnel, 0).loadControl;
         Endpoint sink = network.network.addHost().getEndpoint();
         List<Response> responses = new ArrayList<>();
-        // 20 other tunnels offer 1.2 times the relay's bandwidth, with the best rank.
-        int lookupBytes = (int) (1.2 * relay.getBytesPerSecond() / 200);
         for (int index = 0; index < 2000; index++) {
-            Flow flow = relay.createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1 + index % 20, 1));
-            if (flow.admitRequest(0)) {
-                flow.chargeDatagram(lookupBytes);
-                relay.getTransport().send(sink, new byte[lookupBytes]);
-            }
+            offerOtherLookup(relay, index, sink);
             if (index >= 500 && index % 101 == 0) {
                 tunnel.send(store, responses::add);
             }
@@ -186,6 +180,45 @@ class RelayOverloadTest {
         }
 
         assertThat(responses).filteredOn(response -> !response.relayBusy()).hasSizeGreaterThan(7);
+    }
+
+    @Test
+    void congestedRelaysRefuseBuildsBeforeLookups() {
+        Tunnel tunnel = network.createClientPool().getTunnels().get(0);
+        Endpoint sink = network.network.addHost().getEndpoint();
+        List<Response> responses = new ArrayList<>();
+        long earlierBuildCount = network.origin.host.getCounterValue("tunnel_builds_started");
+        for (int index = 0; index < 2000; index++) {
+            for (TunnelTestNetwork.Router relay : network.relays) {
+                offerOtherLookup(relay.loadControl, index, sink);
+            }
+            if (index >= 500 && index % 50 == 0) {
+                tunnel.send(network.createRequest(), responses::add);
+                network.origin.manager.createPool(PoolKind.SERVICE).addDemand(() -> {});
+            }
+            network.scheduler.advanceTime(5);
+        }
+
+        double lookupFraction = (double) responses.stream()
+                        .filter(response -> !response.relayBusy())
+                        .count()
+                / responses.size();
+        double buildFraction =
+                (double) (network.origin.host.getCounterValue("tunnel_builds_completed") - earlierBuildCount)
+                        / (network.origin.host.getCounterValue("tunnel_builds_started") - earlierBuildCount);
+        assertThat(buildFraction)
+                .as("fraction of the builds that all three relays admit")
+                .isLessThan(lookupFraction / 2);
+    }
+
+    /** Called every 5 ms, it makes 20 other tunnels offer 1.2 times the relay's bandwidth, with the best rank. */
+    private static void offerOtherLookup(LoadControl relay, int index, Endpoint sink) {
+        int lookupBytes = (int) (1.2 * relay.getBytesPerSecond() / 200);
+        Flow flow = relay.createFlow(TrafficClass.RELAY, Endpoint.ofIpv4(1 + index % 20, 1));
+        if (flow.admitRequest(0)) {
+            flow.chargeDatagram(lookupBytes);
+            relay.getTransport().send(sink, new byte[lookupBytes]);
+        }
     }
 
     @Test

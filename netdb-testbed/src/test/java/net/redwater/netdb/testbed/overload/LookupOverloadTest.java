@@ -13,6 +13,7 @@ import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.testbed.overload.LimitedNetwork.Load;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,21 @@ class LookupOverloadTest {
         assertThat(draining.counts).containsOnlyKeys(Status.FOUND);
         assertThat(after.counts).containsOnlyKeys(Status.FOUND);
         assertThat(after.getLatencyMillis(0.9)).isLessThan(before.getLatencyMillis(0.9) * 5 / 4);
+    }
+
+    @Test
+    @KnownIssue(bug = "I-80", failure = "p90 from 3 s after the surge")
+    void latencyIsUsualThreeSecondsAfterASurge() {
+        OperationResults before = measureLightLoad();
+        fixture.runLoads(
+                10_000, fixture.createLookups(10 * CAPACITY_PER_SECOND, this::drawService, new OperationResults()));
+        fixture.network.advanceTime(3000);
+
+        OperationResults after = measureLightLoad();
+
+        assertThat(after.getLatencyMillis(0.9))
+                .as("p90 from 3 s after the surge")
+                .isLessThan(before.getLatencyMillis(0.9) * 5 / 4);
     }
 
     @Test

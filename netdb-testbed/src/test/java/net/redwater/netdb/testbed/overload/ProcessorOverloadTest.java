@@ -9,12 +9,13 @@ import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ProcessorModel;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testbed.simulator.SimulationOptions;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class ProcessorOverloadTest {
     private static final int SURGE_SECONDS = 10;
 
-    /** The hosts have time for about 2.8 times the base load. */
+    /** The hosts have time for about 2.8 times the base load. The seed draws their speeds, so another seed is another capacity. */
     private static final String SCENARIO = """
             warmup = "5s"
             duration = "25s"
@@ -55,6 +56,9 @@ class ProcessorOverloadTest {
         assertThat(peakReport.at("/lookups/failed_count").asLong())
                 .as("failures among the surge's 9,600 lookups")
                 .isLessThan(192);
+        assertThat(saturatedReport.at("/lookups/failed_count").asLong())
+                .as("failures among the surge's 11,200 lookups")
+                .isLessThan(224);
         assertThat(getGoodput(peakReport))
                 .as("goodput of 960 offered lookups a second")
                 .isGreaterThan(0.85 * 960);
@@ -68,6 +72,14 @@ class ProcessorOverloadTest {
             assertThat(each.get("violations")).allMatch(count -> count.asLong() == 0);
             assertRecovery(each.get("timeline"));
         }
+    }
+
+    @Test
+    @KnownIssue(bug = "I-79", failure = "median success at 8 times the load")
+    void medianSuccessTakesUnderASecondFarBeyondTheCapacity() {
+        assertThat(runSurge(8).at("/segments/0/success_p50_ms").asDouble())
+                .as("median success at 8 times the load")
+                .isLessThan(1000);
     }
 
     private static double getGoodput(JsonNode report) {

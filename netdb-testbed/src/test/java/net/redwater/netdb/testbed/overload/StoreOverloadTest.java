@@ -20,6 +20,7 @@ import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.overload.LimitedNetwork.Load;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** With 8 floodfills every key has the victim's replicas, which is the most that choosing keys can achieve. */
@@ -192,6 +193,19 @@ class StoreOverloadTest {
 
     @Test
     void storeCostsLessThanTwoRecordsPerReplica() {
+        // Up to 1.5 for the store and its flood, and 0.5 for the two queries that announce the write counter.
+        assertThat(measureRecordsPerCopy()).isBetween(0.9, 2.0);
+    }
+
+    @Test
+    @KnownIssue(bug = "270", failure = "bytes per stored copy")
+    void storeCostsLessThanOneAndAHalfRecordsPerReplica() {
+        assertThat(measureRecordsPerCopy())
+                .as("bytes per stored copy, in records")
+                .isLessThanOrEqualTo(1.5);
+    }
+
+    private static double measureRecordsPerCopy() {
         LimitedNetwork fixture =
                 new LimitedNetwork(48, NodeOptions.UNLIMITED_BANDWIDTH, NodeOptions.DEFAULT_MAX_RECORD_COUNT);
         fixture.network.advanceTime(40_000);
@@ -204,9 +218,7 @@ class StoreOverloadTest {
         System.out.printf(
                 "%d stores, %d copies, %d bytes: %.3f x replicas x size%n",
                 stores.confirmations.size(), copyCount, storeBytes, ratio);
-
-        // Up to 1.5 for the store and its flood, and 0.5 for the two queries that announce the write counter.
-        assertThat(ratio).isBetween(0.9, 2.0);
+        return ratio;
     }
 
     /** Measures one period of reconciliation, on floodfills and on the stores' senders. */

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -72,6 +73,18 @@ class SlowPathTest {
         startRouterWithService();
 
         assertRouterWorks();
+    }
+
+    @Test
+    @KnownIssue(bug = "271", failure = "first publish of a service")
+    void firstPublishIsSavedBehindADelayOfFiveSeconds() {
+        uplinkDelayMillis = 5000;
+        router.start();
+        network.runUntilHealthy();
+
+        assertThat(publishRecord().getStatus())
+                .as("first publish of a service")
+                .isEqualTo(OperationResult.Status.SAVED);
     }
 
     @ParameterizedTest
