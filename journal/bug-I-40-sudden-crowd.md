@@ -15,9 +15,10 @@ then kept them saturated, as in [bug I-37](bug-I-37-proxies-keep-replicas-satura
 | Instead, after one that misses its quorums | 5,225 | 1,506 | 9 |
 | The second row, and late attempts always alternate between all ranks and the first | 4,326 | 854 | 0 |
 | The second row, and they alternate only after a failed batch | 4,357 | 799 | 0 |
-| **The third row, and they alternate only after a failed batch** | 2,508 | 550 | 0 |
+| The third row, and they alternate only after a failed batch | 2,508 | 550 | 0 |
+| **That, with a first delay of 0.75 s instead of 1.5**, so that one failed batch fails no later query | 6,033 | 1,150 | 0 |
 
-The last two rows leave the escape from silent first ranks as fast as it was. At 920 µs no lookup failed, before or after.
+The last three rows leave the escape from silent first ranks as fast as it was. At 920 µs no lookup failed, before or after.
 
 **Open.** Lookups that begin in the first 11 s still fail. A replica's kernel pays for each query that arrives, so only clients that already know the key can relieve it.
 The crowd on 1,000 hosts was not run again.

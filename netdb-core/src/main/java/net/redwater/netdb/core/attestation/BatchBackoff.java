@@ -11,8 +11,10 @@ final class BatchBackoff {
     /** This many queries since the previous batch end the delay, so the replicas' load is a fraction of the failing lookups' attempts. */
     static final int QUERIES_PER_BATCH = 16;
 
-    private static final long INITIAL_DELAY_MILLIS = 3L * BatchWindow.MAX_MILLIS / 2;
-    private static final long MAX_DELAY_MILLIS = 4 * INITIAL_DELAY_MILLIS;
+    /** With its jitter it ends within a batch window, so a single failed batch fails no later query. */
+    private static final long INITIAL_DELAY_MILLIS = 3L * BatchWindow.MAX_MILLIS / 4;
+
+    private static final long MAX_DELAY_MILLIS = 8 * INITIAL_DELAY_MILLIS;
 
     private final Backoff backoff;
     private long endMillis = Long.MIN_VALUE;
