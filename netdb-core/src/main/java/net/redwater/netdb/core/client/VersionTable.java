@@ -1,11 +1,11 @@
 package net.redwater.netdb.core.client;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.client.VersionMemory.Index;
+import net.redwater.netdb.core.runtime.CumulativeRunningTime;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -32,8 +32,6 @@ final class VersionTable {
     /** The unit of a row's deletion time. A finer one would tell a reader of the disk when the lookup ran. */
     private static final long MINUTE_MILLIS = 60_000;
 
-    private static final byte[] TIME_KEY = "version-table-time".getBytes(StandardCharsets.US_ASCII);
-
     private final Environment environment;
     private final long maxRetentionMillis;
     private final int maxEntryCount;
@@ -42,19 +40,13 @@ final class VersionTable {
     /** The identities that have entries. The disk does not link rows to identities, so loaded entries have no owner. */
     private final Map<Index, Owner> owners = new HashMap<>();
 
-    /** What turns this run's running time into that of all runs. A stop loses the time since the last sweep, which prolongs retentions. */
-    private long timeOffsetMillis;
+    private final CumulativeRunningTime runningTime;
 
     VersionTable(Environment environment, long maxRetentionMillis, int maxEntryCount) {
         this.environment = environment;
         this.maxRetentionMillis = maxRetentionMillis;
         this.maxEntryCount = maxEntryCount;
-        timeOffsetMillis = -environment.clock().getRunningMillis();
-        environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
-            if (Arrays.equals(key, TIME_KEY) && value.length == Long.BYTES) {
-                timeOffsetMillis += new ByteReader(value).readLong();
-            }
-        });
+        runningTime = new CumulativeRunningTime(environment, "version-table-time");
     }
 
     /** Returns the length of the value in {@code row}. A value consists of longs, and its deletion time is an int that may be absent. */
@@ -70,7 +62,7 @@ final class VersionTable {
                 : new ByteReader(row).skip(valueLength).readInt() * MINUTE_MILLIS;
         Entry entry = new Entry(
                 Arrays.copyOf(row, valueLength),
-                Math.min(deletionTimeMillis, getTimeMillis() + maxRetentionMillis),
+                Math.min(deletionTimeMillis, runningTime.getTimeMillis() + maxRetentionMillis),
                 null);
         entry.durable = true;
         addEntry(index, entry);
@@ -110,10 +102,10 @@ final class VersionTable {
     void putValue(
             Index index, @Nullable Index identity, byte[] value, long retentionMillis, Storage.WriteCallback callback) {
         if (entries.isEmpty()) {
-            storeTime();
+            runningTime.storeTime();
         }
         Owner owner = identity == null ? null : owners.computeIfAbsent(identity, Owner::new);
-        Entry entry = new Entry(value, getTimeMillis() + retentionMillis, owner);
+        Entry entry = new Entry(value, runningTime.getTimeMillis() + retentionMillis, owner);
         addEntry(index, entry);
         byte[] row = new ByteWriter(value.length + Integer.BYTES)
                 .writeBytes(value)
@@ -146,8 +138,8 @@ final class VersionTable {
     }
 
     private void deleteObsoleteEntries() {
-        storeTime();
-        long nowMillis = getTimeMillis();
+        runningTime.storeTime();
+        long nowMillis = runningTime.getTimeMillis();
         List<Index> obsoleteIndexes = entries.entrySet().stream()
                 .filter(entry -> entry.getValue().deletionTimeMillis <= nowMillis)
                 .limit(MAX_DELETIONS_PER_SWEEP)
@@ -165,15 +157,6 @@ final class VersionTable {
                             hasBacklog ? BACKLOG_SWEEP_INTERVAL_MILLIS : SWEEP_INTERVAL_MILLIS,
                             this::deleteObsoleteEntries);
         }
-    }
-
-    private long getTimeMillis() {
-        return environment.clock().getRunningMillis() + timeOffsetMillis;
-    }
-
-    private void storeTime() {
-        byte[] value = new ByteWriter(Long.BYTES).writeLong(getTimeMillis()).toByteArray();
-        environment.storage().put(Storage.Table.ROUTER_STATE, TIME_KEY, value, Storage.WriteCallback.NONE);
     }
 
     private static final class Owner {

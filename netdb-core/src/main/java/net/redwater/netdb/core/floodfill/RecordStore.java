@@ -56,6 +56,7 @@ final class RecordStore {
     private final List<Consumer<RoutingKey>> commitListeners = new ArrayList<>();
     private final List<RecordLoader.UnindexedRow> unindexedRows;
     private final long loadMillis;
+    private final RecordAges ages;
     /** The latest records that another of the same version has replaced. Their publishers may have been told SAVED. */
     private final Map<RoutingKey, SignedRecord> tiedRecords = new BoundedMap<>(MAX_TIED_RECORD_COUNT);
 
@@ -90,7 +91,9 @@ final class RecordStore {
                 .metrics()
                 .getCounter("floodfill_failed_writes", "Record writes that the disk failed or refused.");
         loadMillis = environment.clock().getRunningMillis();
+        ages = new RecordAges(environment);
         unindexedRows = new RecordLoader(environment, network, history).loadRecords(this::loadRecord);
+        ages.finishLoading();
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
     }
 
@@ -272,6 +275,7 @@ final class RecordStore {
         Predicate<RecordLoader.UnindexedRow> isObsolete = row -> loadMillis + row.retentionMillis() <= nowMillis;
         unindexedRows.stream().filter(isObsolete).forEach(row -> deleteUnindexedRow(row.key()));
         unindexedRows.removeIf(isObsolete);
+        ages.storeTime();
     }
 
     private void deleteUnindexedRow(byte[] key) {
@@ -283,7 +287,8 @@ final class RecordStore {
 
     private void loadRecord(RoutingKey routingKey, SignedRecord record) {
         if (supersedesDurableRecord(routingKey, record)) {
-            addDurableRecord(routingKey, record, Long.MAX_VALUE);
+            long retentionMillis = history.getRetentionMillis(record.getHeader());
+            addDurableRecord(routingKey, record, ages.registerLoadedVersion(record.getStamp(), retentionMillis));
         }
     }
 
