@@ -5,7 +5,7 @@
 | Case | How it showed | Cause | State |
 |---|---|---|---|
 | Young backups | 5 of a key's 8 replicas returned to backups from 10 s before a save, 2 holders were cut off, and the eighth had missed the save. Every lookup was stale and confirmed. | Only a peer's memory of a later write counter proves a rollback, and peers learned it every 40 s. | Fixed, unless no such peer is left |
-| Every copy lost | All floodfills lost `records.db`. Lookups of saved records were `NOT_FOUND`, confirmed. | A gap closed once all replicas had been copied, even if each of them knew that it was empty. | Fixed, unless a replica that missed the save keeps its disk |
+| Every copy lost | All floodfills lost `records.db`. Lookups of saved records were `NOT_FOUND`, confirmed. | A gap closed once all replicas had been copied, even if each of them knew that it was empty. | Fixed, unless a replica that missed the save keeps its disk and has not restarted |
 | Restored reader | A reader and all floodfills were restored. It accepted version 1 after version 2. | Its version memory is on the restored disk. | Open if all floodfills are restored |
 
 ## Young backups
@@ -31,6 +31,25 @@ count, and neither does a proven rollback. Otherwise the gap lasts for the reten
 
 A first version derived "has been ready" from a replica's former ranges. Those also cover regions that it still has, so successors passed for holders, and
 `CatchUpTest.successorsDenyNoRecordWhenAllFormerReplicasReturnWithErasedDisks` got `NOT_FOUND`. A gap now records whether its keys were new.
+
+## A kept disk that missed the save
+
+One kept disk sufficed to close the gaps of all lost ones, even if its replica had been down during the save. Now the kept disks must make a read, or one of their
+replicas must have run since it was last ready. `replicaThatMissedTheSaveAndKeptTheOnlyDiskDeniesNoRecord` passes with that.
+
+The cost: if the disks of a save are lost, from 5 of 8, and all other replicas restart too, as in a power loss, the key is unavailable for its retention even if they hold the record.
+Two tests had expected an answer there. `youngBackupsGiveNoStaleAnswerAfterAPowerLossOfAllFloodfills` now expects `UNAVAILABLE` with the record on every restored disk, and the last holder of
+`FloodfillTest.peerThatLosesItsDiskBetweenListingAndFetchIsNoSource` is silent instead of crashed. The checker allows the failure in the same case.
+
+## Holders that only readers reach
+
+A replica that has counted restarted disks without hearing all members marks its answers as provisional. A reader with f + 1 of those asks the missing replicas through each of its 4 tunnels.
+In `restoredNetworkGivesNoStaleAnswerWhileOnlyReadersReachTheLastHolders`, every reader finds the saved version if one of its last relays has a link to a holder.
+The test had also judged a reader whose 4 last relays were all restored floodfills. Nothing of the holders reaches that reader, so the test now checks that premise, and demands `FOUND`.
+
+The cost: after such a restart, a lookup of a key with an absent replica takes 4 attempts, of which at least 2 wait for a fan-out's timeout of 0.6 s or more. That ends with the replica's return or removal.
+The wire protocol has a new reply code. Lookups through proxies are unchanged, because a proxy is a floodfill, and a hot key's replicas cannot take direct retries.
+Neither change has run on router processes.
 
 ## On router processes
 
@@ -67,22 +86,13 @@ Each row has two histories that look the same to the routers named. The first de
 A file's inode or birth time would show the copy, but both histories have one. Even a reader that knows of its restore cannot know whether it had seen a later
 version, so it would have to refuse every record from before its start. If any observer keeps its disk, the second history now ends `UNAVAILABLE`.
 
-Two more cases could be refused, and no fix was built:
+One more case could be refused, and is not. All holders lose their disks, and a replica that missed the save behind a partition, or in a pause, keeps its own
+(`replicaThatMissedTheSaveBehindAPartitionDeniesNoRecord`). To all routers this equals a history in which that replica was cut off and nothing was saved.
+Promise 1 demands no answer there, so demanding a read of kept disks in every case would be safe. It would end the recovery from surviving replicas whenever 5 of 8 disks are lost:
+services would fail for 13 minutes, and floodfills be unhealthy for 68.
 
-| Case | A fix would | Test that is expected to fail |
-|---|---|---|
-| All holders lose their disks, and a replica that missed the save keeps its own. | Make services unavailable for 13 minutes whenever the lost disks could have made a save, from 5 of 8, although the rest nearly always hold the record. | `replicaThatMissedTheSaveAndKeptTheOnlyDiskDeniesNoRecord` |
-| All floodfills but 2 holders are restored. Readers reach the holders, and the restored ones do not. | Mark answers as provisional, so that readers wait for every replica. After each restart of the network, every lookup of a key with an absent replica would then wait for timeouts. | `restoredNetworkGivesNoStaleAnswerWhileOnlyReadersReachTheLastHolders` |
-
-### Observers cannot prove that a disk is current
-
-If all replicas of a key restart and one stays away, the rest wait for it, even with kept disks. The plan was to count a disk at once if no observer remembers a
-later counter. But a replica acknowledges without an observer's reply, since a save may depend only on its replicas. So kept disks look like a rollback after an
-unobserved save. With the rule that one replica must be ready removed, `FailedCallsTest.replicasThatRestartWithTheirDisksAnswerWhileOneIsDown` passes, and
-`RollbackTest.rollbackThatNoObserverCanProveAwaitsTheLastHolder` finds a record where it must be `UNAVAILABLE`. The rule stays, and the first test is still expected to fail.
-
-Refusing stores without a quorum of observers would make the proof sound. It was not built, because publishes would then fail with no faulty replica.
+[Observers cannot prove that a disk is current](bug-I-39-restart-with-a-missing-replica.md).
 
 ## Tests
 
-`LostCopiesTest`, which has the four expected failures too, and the tests named above.
+`LostCopiesTest`, which has the three expected failures too, and the tests named above.

@@ -66,7 +66,7 @@ final class DirectLookup {
                         .filter(member -> asksAll || !tally.isAnswerCounted(groups, member))
                         .toList();
         List<Contact> targets = pulledReplicas.filterTargets(missing, attempt.tunnel(), tally::hasUnbackedClaim);
-        List<Request.CompletionRule> rules = getState() == State.ALL_MISSING || asksAll
+        List<Request.CompletionRule> rules = getState() == State.ALL_MISSING || asksAll || tally.isProvisional(groups)
                 ? List.of()
                 : CompletionRules.create(
                         targets, selectRetryQuorums(groups), member -> tally.isAnswerCounted(groups, member));

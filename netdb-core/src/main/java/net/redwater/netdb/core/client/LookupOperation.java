@@ -160,7 +160,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 scheduler.haveAllTunnelsResponded() && groups.senior().stream().noneMatch(tally::hasUnbackedClaim);
             case NONE -> false;
         };
-        if (sufficient && tryFinishRead(groups, strength)) {
+        boolean awaitsMissingReplicas = tally.isProvisional(groups) && !scheduler.haveAllTunnelsResponded();
+        if (sufficient && !awaitsMissingReplicas && tryFinishRead(groups, strength)) {
             return true;
         }
         int previousProgress = progress;

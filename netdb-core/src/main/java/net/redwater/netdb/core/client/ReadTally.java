@@ -136,6 +136,16 @@ final class ReadTally {
         return isResultPlausible(groups) && isRead(groups) ? Strength.READ : Strength.NONE;
     }
 
+    /** Returns whether more replicas than may lie have provisional answers, and another is missing, which may prove a rollback (R7). */
+    boolean isProvisional(ReplicaGroups groups) {
+        Predicate<Contact> isProvisional =
+                member -> replies.findReply(member) instanceof DirectoryReply.Answer answer && answer.provisional();
+        return (QuorumPolicy.getHonestQuorum(groups.closest()).isMet(isProvisional)
+                        || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(isProvisional))
+                && !groups.getMembers().stream()
+                        .allMatch(member -> isAnswerCounted(groups, member) || isProvenFaulty(member));
+    }
+
     /** Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves. */
     boolean isResultPlausible(ReplicaGroups groups) {
         return QuorumPolicy.getHonestQuorum(groups.senior()).isMet(member -> isAnswerCounted(groups, member))

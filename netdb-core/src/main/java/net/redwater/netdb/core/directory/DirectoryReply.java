@@ -21,6 +21,8 @@ public sealed interface DirectoryReply {
                 case NotReady.CODE -> new NotReady();
                 case Busy.CODE -> new Busy(reader.readU16(), reader.readU8(), reader.readBoolean());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
+                case Answer.PROVISIONAL_CODE ->
+                    Answer.read(reader.readU8(), reader).withProvisional(true);
                 default -> Answer.read(code, reader);
             };
             reader.requireEnd();
@@ -39,6 +41,7 @@ public sealed interface DirectoryReply {
      * @param servicesOnly whether the replica may lack a router's record, so that the answer counts only for a service
      * @param timeMillis the replica's wall time, which the constructor truncates to seconds modulo 24 days
      * @param newHotKeys the keys that have become hot since some routers last polled; an attestation has none
+     * @param provisional whether the replica counts a restarted disk without having heard all other replicas; never in an attestation
      */
     record Answer(
             VersionStamp stamp,
@@ -46,13 +49,17 @@ public sealed interface DirectoryReply {
             boolean servicesOnly,
             Referral referral,
             long timeMillis,
-            HotKeyList newHotKeys)
+            HotKeyList newHotKeys,
+            boolean provisional)
             implements DirectoryReply {
         /** A flag, the mask and the time. With 3 bytes, the 7 answers to a lookup of a missing key still fit a small cell. */
         public static final int HEADER_BYTES = 3;
 
         /** Clear in an answer for services only. Its group mask is not 0, so its first byte still exceeds every other reply's code. */
         private static final int ALL_TYPES_FLAG = 0x80;
+
+        /** Precedes a provisional answer. */
+        private static final int PROVISIONAL_CODE = 7;
 
         private static final int TIME_BITS = 21;
         private static final long TIME_PERIOD_MILLIS = 1000L << TIME_BITS;
@@ -65,7 +72,7 @@ public sealed interface DirectoryReply {
         }
 
         public Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis) {
-            this(stamp, groupMask, false, referral, timeMillis, HotKeyList.EMPTY);
+            this(stamp, groupMask, false, referral, timeMillis, HotKeyList.EMPTY, false);
         }
 
         /** Creates an answer that counts in both groups. */
@@ -93,7 +100,8 @@ public sealed interface DirectoryReply {
                             ? Referral.read(reader)
                             : Referral.NONE,
                     header * 1000L,
-                    HotKeyList.readRemaining(reader, HotKeyList.MAX_NEW_KEY_COUNT));
+                    HotKeyList.readRemaining(reader, HotKeyList.MAX_NEW_KEY_COUNT),
+                    false);
         }
 
         /** Returns whether the replica's clock showed a time from {@code startMillis} to {@code endMillis}, give or take {@code skewMillis}. */
@@ -115,7 +123,11 @@ public sealed interface DirectoryReply {
         }
 
         public Answer withNewHotKeys(HotKeyList keys) {
-            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, keys);
+            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, keys, provisional);
+        }
+
+        public Answer withProvisional(boolean isProvisional) {
+            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, newHotKeys, isProvisional);
         }
 
         /** Writes the fields that an attestation signs, also those that {@link #encode} omits. */
@@ -132,7 +144,8 @@ public sealed interface DirectoryReply {
 
         @Override
         public byte[] encode() {
-            ByteWriter writer = writeHeader(new ByteWriter(HEADER_BYTES + VersionStamp.BYTES));
+            ByteWriter writer = new ByteWriter(HEADER_BYTES + VersionStamp.BYTES);
+            writeHeader(provisional ? writer.writeU8(PROVISIONAL_CODE) : writer);
             // Most lookups ask for missing keys, and without stamps their response fits a smaller cell.
             if (!stamp.equals(VersionStamp.NONE)) {
                 stamp.write(writer);

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class CatchUp {
 
     /** The monotonic time at which a publisher last stored the held version of a key, while the key was in a gap. */
     private final Map<RoutingKey, Long> publishMillisByKey = new BoundedMap<>(MAX_PUBLISHED_KEY_COUNT);
+
+    /** For each replica that was missing when restarted disks were counted, one of the gaps that closed without it. */
+    private final Map<Long, Gap> closedGapsByUnheardPosition = new HashMap<>();
 
     /** The gaps are evaluated again only at this time, or for a new report, because an outage may leave hundreds open for long. */
     private long nextGapEvaluationMillis = Long.MIN_VALUE;
@@ -97,6 +101,9 @@ final class CatchUp {
                 // The restarts may have been rollbacks, also those of the replicas that are ready by now. Only the
                 // missing peers can show that.
                 antiEntropy.expediteFirstReports();
+                evaluator
+                        .findUnheardPositions(gap, gap.region())
+                        .forEach(position -> closedGapsByUnheardPosition.put(position, gap));
             }
         }
         if (openGaps.isEmpty()) {
@@ -107,6 +114,17 @@ final class CatchUp {
                 .map(antiEntropy::findReport)
                 .anyMatch(report -> report != null && !report.skippedPositions().isEmpty());
         return openGaps;
+    }
+
+    /** Returns the replicas that were missing when restarted disks were counted, until they are copied or their records have expired. */
+    Set<Long> findUnheardPositions() {
+        closedGapsByUnheardPosition.entrySet().removeIf(entry -> {
+            SessionReport report = antiEntropy.findReport(entry.getKey());
+            Gap gap = entry.getValue();
+            return (report != null && report.startMillis() >= gap.startMillis())
+                    || clock.getMonotonicMillis() >= getExpiryMillis(gap, parameters.getMaxRetentionMillis());
+        });
+        return closedGapsByUnheardPosition.keySet();
     }
 
     void recordPublish(RoutingKey routingKey) {

@@ -132,10 +132,19 @@ record Coverage(
 
     /** Returns whether the replica has been ready for {@code region} in a group, and knows of no loss of its disk since. */
     boolean hasKeptRecords(KeyRegion region) {
-        return getRangeMask(region, false, true) != 0
-                && exclusions.stream()
-                        .noneMatch(exclusion ->
-                                exclusion.cause == Gap.Cause.NO_RECORDS && exclusion.region.intersects(region));
+        return getRangeMask(region, false, true) != 0 && !hasExclusion(region, Gap.Cause.NO_RECORDS);
+    }
+
+    /** Returns whether {@link #hasKeptRecords} holds, and no downtime since can have made the replica miss a save. */
+    boolean hasKeptRecordsWithoutDowntime(KeyRegion region) {
+        return hasKeptRecords(region)
+                && getRangeMask(region, false, false) != 0
+                && !hasExclusion(region, Gap.Cause.RESTART);
+    }
+
+    private boolean hasExclusion(KeyRegion region, Gap.Cause cause) {
+        return exclusions.stream()
+                .anyMatch(exclusion -> exclusion.cause == cause && exclusion.region.intersects(region));
     }
 
     List<Long> getAwaitedPositions(KeyRegion region) {

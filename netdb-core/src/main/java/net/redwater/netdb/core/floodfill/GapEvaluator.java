@@ -1,8 +1,13 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -88,15 +93,15 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
         }
 
         /**
-         * A current member that does not know its groups yet cannot tell whom it has to wait for. If no floodfill has kept its records,
-         * the copies show nothing about earlier saves. The gaps of those losses stay open then, so a restart's need not.
+         * A current member that does not know its groups yet cannot tell whom it has to wait for. A restart's gap needs no source where
+         * the gap of a lost disk stays open.
          */
         @Override
         public boolean hasCopiedAll() {
             ReplicaGroups groups = gap.getCurrentGroups();
-            List<Coverage> coverages = findRequiredCoverages();
+            Map<Long, Coverage> coverages = findRequiredCoverages();
             return coverages != null
-                    && (gap.isRestart() || coverages.stream().anyMatch(coverage -> coverage.hasKeptRecords(region)))
+                    && ((gap.isRestart() && !evaluator.ownCoverage.hasKeptRecords(region)) || hasSource(coverages))
                     && groups.getMembers().stream().map(Contact::getPosition).allMatch(position -> {
                         Coverage coverage = evaluator.findCoverage(gap, region, position);
                         return coverage != null && coverage.knowsGroups(position, region, groups);
@@ -108,16 +113,32 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isNetworkRestart;
         }
 
+        /**
+         * Returns whether the copies show what was saved. A replica that was down may have missed a save, so its disk counts only
+         * among enough kept ones for a read. Of former replicas whose groups are unknown, that takes a majority.
+         */
+        private boolean hasSource(Map<Long, Coverage> coverages) {
+            Predicate<Long> isKept =
+                    position -> Objects.requireNonNull(coverages.get(position)).hasKeptRecords(region);
+            Set<Long> formerPositions = new HashSet<>(coverages.keySet());
+            gap.getMembers().map(Contact::getPosition).forEach(formerPositions::remove);
+            return coverages.values().stream().anyMatch(coverage -> coverage.hasKeptRecordsWithoutDowntime(region))
+                    || gap.sources().stream()
+                            .anyMatch(
+                                    groups -> QuorumPolicy.isRead(groups, member -> isKept.test(member.getPosition())))
+                    || 2 * formerPositions.stream().filter(isKept).count() > formerPositions.size();
+        }
+
         /** Returns those of the replicas of the gap, and in turn of all whom they await, or null if one has not been copied. */
-        private @Nullable List<Coverage> findRequiredCoverages() {
-            List<Coverage> coverages = new ArrayList<>();
+        private @Nullable Map<Long, Coverage> findRequiredCoverages() {
+            Map<Long, Coverage> coverages = new HashMap<>();
             List<Long> requiredPositions = new ArrayList<>(gap.getAllPositions());
             for (int index = 0; index < requiredPositions.size(); index++) {
                 Coverage coverage = evaluator.findCoverage(gap, region, requiredPositions.get(index));
                 if (coverage == null) {
                     return null;
                 }
-                coverages.add(coverage);
+                coverages.put(requiredPositions.get(index), coverage);
                 for (long position : coverage.getAwaitedPositions(region)) {
                     if (!requiredPositions.contains(position)) {
                         requiredPositions.add(position);

@@ -66,7 +66,9 @@ final class LookupHandler {
             if (referral.isHot()) {
                 referralCounter.increment();
             }
-            return answer.withNewHotKeys(referralPolicy.getNewHotKeys()).encode();
+            return answer.withNewHotKeys(referralPolicy.getNewHotKeys())
+                    .withProvisional(readinessTracker.isProvisional(query.routingKey()))
+                    .encode();
         });
     }
 
@@ -113,7 +115,8 @@ final class LookupHandler {
                         readiness.servicesOnly(),
                         referral,
                         clock.getWallTimeMillis(),
-                        HotKeyList.EMPTY)),
+                        HotKeyList.EMPTY,
+                        false)),
                 record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 }

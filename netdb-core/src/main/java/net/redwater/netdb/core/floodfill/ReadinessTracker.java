@@ -173,6 +173,13 @@ final class ReadinessTracker {
         return new Readiness(groupMask, (groupMask & routerGapMask) != 0);
     }
 
+    /** Returns whether a current replica of {@code routingKey} may hold a version that an unproven rollback has removed here. */
+    boolean isProvisional(RoutingKey routingKey) {
+        Set<Long> unheardPositions = catchUp.findUnheardPositions();
+        return !unheardPositions.isEmpty()
+                && Gap.getPositions(table.getReplicas(routingKey)).stream().anyMatch(unheardPositions::contains);
+    }
+
     /**
      * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A service's
      * version must wait for the catch-up, which may show a higher one. Before a gap for a new table starts, the old table shows that.

@@ -90,7 +90,8 @@ class AttestationCodecTest {
                         random.nextBoolean(),
                         new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101)),
                         random.nextLong(),
-                        HotKeyList.EMPTY),
+                        HotKeyList.EMPTY,
+                        false),
                 generateBytes(random, CryptoSuite.KEY_BYTES),
                 generateBytes(random, CryptoSuite.SIGNATURE_BYTES));
     }

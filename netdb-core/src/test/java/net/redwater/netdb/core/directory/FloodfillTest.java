@@ -12,6 +12,7 @@ import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
@@ -171,7 +172,7 @@ class FloodfillTest {
         store(record);
         fixture.advanceTime(5000);
         DirectoryFixture.Router lastHolder = fixture.getClosest().get(1);
-        lastHolder.host.crashProcess();
+        lastHolder.handlerOverrides.put(RequestType.RECONCILE, request -> {});
         listPeers().forEach(peer -> peer.handlerOverrides.put(RequestType.FETCH, request -> {}));
         floodfill.host.getStorage().eraseTables();
         floodfill.restart();
@@ -190,7 +191,6 @@ class FloodfillTest {
         assertThat(fixture.query(floodfill)).isEqualTo(new DirectoryReply.NotReady());
 
         lastHolder.handlerOverrides.clear();
-        lastHolder.restart();
         fixture.advanceTime(10_000);
         assertAnswer(floodfill, record.getStamp());
     }
@@ -385,7 +385,10 @@ class FloodfillTest {
                 .forEach(DirectoryFixture.Router::restart);
         fixture.advanceTime(5200);
 
-        assertAnswer(floodfill, record.getStamp());
+        assertAnswer(floodfill, record.getStamp(), true);
+        fixture.getClosest().get(1).restart();
+        fixture.advanceTime(5000);
+        assertAnswer(floodfill, record.getStamp(), false);
     }
 
     @Test
@@ -448,6 +451,30 @@ class FloodfillTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest(name = "clock step of {0} days")
+    @ValueSource(ints = {-1, 0, 1})
+    void retentionContinuesAcrossRestarts(int stepDays) {
+        long retentionMillis = TestRecords.PARAMETERS.getRetentionMillis(RecordType.SERVICE);
+        long runMillis = retentionMillis / 4;
+        store(record);
+        fixture.advanceTime(200);
+        listPeers().forEach(peer -> peer.host.crashProcess());
+        floodfill.host.setClockOffsetMillis(Duration.ofDays(stepDays).toMillis());
+
+        for (int run = 0; run < 4; run++) {
+            floodfill.restart();
+            fixture.advanceTime(runMillis - 1);
+            assertThat(floodfill.server.getRecords()).hasSize(1);
+        }
+        for (int run = 0; run < 2; run++) {
+            floodfill.restart();
+            fixture.advanceTime(runMillis);
+        }
+
+        assertThat(floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS))
+                .isEmpty();
+    }
+
     private List<DirectoryFixture.Router> listPeers() {
         return fixture.floodfills.values().stream()
                 .filter(router -> !router.equals(floodfill))
@@ -455,12 +482,17 @@ class FloodfillTest {
     }
 
     private void assertAnswer(DirectoryFixture.Router replica, VersionStamp expectedStamp) {
+        assertAnswer(replica, expectedStamp, false);
+    }
+
+    private void assertAnswer(DirectoryFixture.Router replica, VersionStamp expectedStamp, boolean isProvisional) {
         int expectedGroupMask =
                 fixture.table.getReplicas(fixture.routingKey).getGroupMask(replica.contact.getPosition());
         assertThat(fixture.query(replica)).isInstanceOfSatisfying(DirectoryReply.Answer.class, answer -> {
             assertThat(answer)
                     .isEqualTo(new DirectoryReply.Answer(
-                            expectedStamp, expectedGroupMask, Referral.NONE, answer.timeMillis()));
+                                    expectedStamp, expectedGroupMask, Referral.NONE, answer.timeMillis())
+                            .withProvisional(isProvisional));
             long replicaMillis = replica.host.getEnvironment().clock().getWallTimeMillis();
             assertThat(answer.isTimeWithin(replicaMillis - 100, replicaMillis, 0))
                     .as("time of the answer")

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.checker;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -127,7 +128,7 @@ record ReplicaSet(
                 .orElse(timeMicros);
     }
 
-    /** If all replicas lose their disks in {@code period}, no copy can end their catch-up, but only the retention or a save (R7). */
+    /** If the disks of a save are lost in {@code period} and all other replicas restart, no copy can end their catch-up, but only the retention or a save (R7). */
     private Period extendAfterTotalLoss(Period period, long timeMicros) {
         long endMicros = Math.min(period.untilMicros(), timeMicros);
         List<FaultInterval> losses = streamMembers(timeMicros)
@@ -145,10 +146,24 @@ record ReplicaSet(
         return new Period(period.fromMicros(), Math.max(period.untilMicros(), readyMicros));
     }
 
-    /** Returns whether the replica of {@code loss} had no source, and every replica loses its disk from then until {@code endMicros}. */
+    /**
+     * Returns whether the replica of {@code loss} had no source, and from then until {@code endMicros} every replica
+     * restarts, and those that lose their disks could make a save (R6).
+     */
     private boolean beginsTotalLoss(FaultInterval loss, long endMicros) {
-        return holdsInBothGroups(group -> group.getClosest(loss.fromMicros()).stream()
-                        .allMatch(replica -> replica.losesDisk(loss.fromMicros(), endMicros)))
+        List<RouterTimeline> members = Stream.of(closest, seniors)
+                .flatMap(group -> group.getClosest(loss.fromMicros()).stream())
+                .toList();
+        ToLongFunction<List<RouterTimeline>> lossCounter = replicas -> replicas.stream()
+                .filter(replica -> replica.losesDisk(loss.fromMicros(), endMicros))
+                .count();
+        return 2 * lossCounter.applyAsLong(members) > members.size()
+                && Stream.of(closest, seniors)
+                        .map(group -> group.getClosest(loss.fromMicros()))
+                        .allMatch(group -> 2 * lossCounter.applyAsLong(group) >= group.size())
+                && members.stream()
+                        .allMatch(replica -> replica.hasFault(
+                                fault -> fault.kind().isCrash() && fault.overlaps(loss.fromMicros(), endMicros)))
                 && !holdsInBothGroups(group -> group.hasTolerableFaults(
                         loss.untilMicros(), loss.untilMicros() + FaultInterval.RECOVERY_MICROS));
     }

@@ -118,6 +118,17 @@ class AvailabilityCheckerTest {
         assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"CRASHED, 5, 0", "CRASHED, 3, 1", "PAUSED, 5, 1"})
+    void lostDisksOfASaveExcuseFailuresOnlyIfTheOtherReplicasRestart(
+            FaultInterval.Kind kind, int lostSeniorCount, int violationCount) {
+        run.addFault(DISK_LOSS, 10, 11, IntStream.range(0, 16 + lostSeniorCount).toArray());
+        run.addFault(kind, 10, 11, IntStream.range(16 + lostSeniorCount, 24).toArray());
+        run.addLookup(KeyId.ofMissing(0), 100, 101, UNAVAILABLE);
+
+        assertThat(run.countFindings(FindingKind.LOOKUP_AVAILABILITY)).isEqualTo(violationCount);
+    }
+
     @Test
     void requiresTheSaveOfARoutersRecordUnlessTheRunEndsFirst() {
         RouterRecorder recorder = run.getRecorderAt(20, SyntheticRun.PUBLISHER);

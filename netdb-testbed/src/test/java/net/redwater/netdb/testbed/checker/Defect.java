@@ -9,6 +9,7 @@ import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
@@ -26,6 +27,7 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.history.DecoratedTunnelPool;
 import net.redwater.netdb.testbed.hostile.ForwardingRequest;
 import net.redwater.netdb.testbed.plan.Plan;
+import org.jspecify.annotations.Nullable;
 
 /** Bugs that the checker must detect. They decorate a router from outside; the production code has no switch for them. */
 enum Defect implements NodeCustomizer {
@@ -62,7 +64,27 @@ enum Defect implements NodeCustomizer {
     NO_CATCH_UP {
         @Override
         public Interceptors createInterceptors(int routerIndex, Environment environment) {
-            return interceptRequests(RequestType.FETCH, handler -> request -> {});
+            return new Interceptors() {
+                @Override
+                public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                    return switch (type) {
+                        case FETCH -> request -> {};
+                        case LOOKUP -> request -> handler.handleRequest(clearProvisionalFlag(request));
+                        default -> handler;
+                    };
+                }
+            };
+        }
+
+        /** With that flag, readers would ask the holders themselves. */
+        private IncomingRequest clearProvisionalFlag(IncomingRequest request) {
+            return new ForwardingRequest(request) {
+                @Override
+                public void reply(byte[] payload, byte @Nullable [] attachment) {
+                    DirectoryReply.Answer answer = (DirectoryReply.Answer) DirectoryReply.decode(payload);
+                    super.reply(answer.withProvisional(false).encode(), attachment);
+                }
+            };
         }
     },
 

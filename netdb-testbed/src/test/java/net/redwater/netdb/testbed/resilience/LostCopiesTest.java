@@ -6,17 +6,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
@@ -33,6 +41,8 @@ class LostCopiesTest {
     /** Pairs of sender index and destination, between which every datagram is lost. */
     private final Set<Map.Entry<Integer, Endpoint>> failedLinks = new HashSet<>();
 
+    private final Map<Integer, TunnelPool> latestPoolsByRouterIndex = new HashMap<>();
+
     private final SimulatedNetwork network = SimulatedNetwork.builder()
             .floodfillCount(FLOODFILL_COUNT)
             .linkRttMillis(2, 4)
@@ -44,6 +54,17 @@ class LostCopiesTest {
                             environment.transport().send(destination, datagram);
                         }
                     });
+                }
+
+                @Override
+                public Interceptors createInterceptors(int routerIndex, Environment environment) {
+                    return new Interceptors() {
+                        @Override
+                        public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
+                            latestPoolsByRouterIndex.put(routerIndex, pool);
+                            return pool;
+                        }
+                    };
                 }
             })
             .start();
@@ -92,7 +113,7 @@ class LostCopiesTest {
     void youngBackupsGiveNoStaleAnswerAfterAPowerLossOfAllFloodfills() {
         List<SimulatedRouter> restored = replicas.subList(2, replicas.size());
         List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
-        assertSaved(host, service, secondBody);
+        VersionStamp savedStamp = assertSaved(host, service, secondBody).getStamp();
         floodfills.forEach(SimulatedRouter::crash);
         host.crash();
         outsiders.forEach(SimulatedRouter::start);
@@ -101,11 +122,16 @@ class LostCopiesTest {
         assertSecondVersionOrUnavailable("lookup after the power loss");
         replicas.subList(0, 2).forEach(SimulatedRouter::start);
         network.advanceTime(10_000);
-        assertFound(reader, service, secondBody);
+        // The holders were down, so they cannot exclude a later save on the 6 others alone.
+        assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(restored)
+                .allSatisfy(replica -> assertThat(
+                                replica.getNode().getStoredRecords().values())
+                        .extracting(SignedRecord::getStamp)
+                        .contains(savedStamp));
     }
 
     @Test
-    @KnownIssue(bug = "22", failure = "lookup that could reach the holders")
     void restoredNetworkGivesNoStaleAnswerWhileOnlyReadersReachTheLastHolders() {
         List<SimulatedRouter> holders = replicas.subList(6, 8);
         List<SimulatedRouter> restored =
@@ -116,9 +142,20 @@ class LostCopiesTest {
         failLinks(holders, restored);
         restoreBackups(restored, backupIds);
 
-        for (SimulatedRouter relay : network.getRouters().subList(FLOODFILL_COUNT, host.getIndex())) {
-            assertSecondVersionOrUnavailable(relay, "lookup that could reach the holders");
-        }
+        List<SimulatedRouter> relays = network.getRouters().subList(FLOODFILL_COUNT, host.getIndex());
+        network.runUntil(
+                () -> relays.stream().allMatch(relay -> relay.getClient().isReady()), 10_000);
+        network.advanceTime(1000);
+        Set<RecordKey> restoredKeys =
+                restored.stream().map(router -> router.getIdentity().key()).collect(Collectors.toSet());
+
+        // A last relay that is a restored floodfill has no link to the holders either.
+        assertThat(relays)
+                .filteredOn(relay -> latestPoolsByRouterIndex.get(relay.getIndex()).getTunnels().stream()
+                        .anyMatch(tunnel ->
+                                !restoredKeys.contains(tunnel.getRelayKeys().get(2))))
+                .hasSizeGreaterThan(relays.size() / 2)
+                .allSatisfy(relay -> assertFound(relay, service, secondBody));
     }
 
     @ParameterizedTest(name = "the holders return after {0} s")
@@ -172,7 +209,6 @@ class LostCopiesTest {
     }
 
     @Test
-    @KnownIssue(bug = "22", failure = "lookup beside the only kept disk")
     void replicaThatMissedTheSaveAndKeptTheOnlyDiskDeniesNoRecord() {
         replicas.get(0).crash();
         assertSaved(host, service, secondBody);
@@ -181,6 +217,32 @@ class LostCopiesTest {
         network.advanceTime(40_000);
 
         assertSecondVersionOrUnavailable("lookup beside the only kept disk");
+    }
+
+    @Test
+    @KnownIssue(bug = "22", failure = "lookup beside the only running disk")
+    void replicaThatMissedTheSaveBehindAPartitionDeniesNoRecord() {
+        network.partitionRouters(replicas.subList(0, 1));
+        assertSaved(host, service, secondBody);
+        host.crash();
+        network.advanceTime(5000);
+        restartWithErasedDisks(replicas.subList(1, replicas.size()));
+        network.removePartitions();
+        network.advanceTime(40_000);
+
+        assertSecondVersionOrUnavailable("lookup beside the only running disk");
+    }
+
+    @Test
+    void restartedReplicasThatMakeAReadAreASourceForLostDisks() {
+        assertSaved(host, service, secondBody);
+        replicas.forEach(SimulatedRouter::crash);
+        replicas.subList(0, 3).forEach(SimulatedRouter::eraseDisk);
+        replicas.forEach(SimulatedRouter::start);
+        network.advanceTime(10_000);
+
+        assertFound(reader, service, secondBody);
+        network.runUntilHealthy();
     }
 
     @Test
