@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
-import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
@@ -87,12 +86,6 @@ class ReleaseUpgradeTest {
             relay = startRouter(copyDataDirectory("router-" + index, directory), clock);
         }
         for (RestartedRouter router : ROUTERS.values()) {
-            // A restarted floodfill confirms no store while the others may still remove it for its downtime (R8).
-            Membership membership = router.node.getMembership();
-            waitUntil(
-                    "the floodfill can no longer be removed",
-                    () -> router.equals(relay)
-                            || router.callOnLoop(() -> membership.isReady() && !membership.isRemovalUnsettled()));
             waitUntil(
                     "the router is healthy",
                     () -> router.callOnLoop(router.node::getStatus).isHealthy());

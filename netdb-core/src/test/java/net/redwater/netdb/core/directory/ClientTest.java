@@ -23,6 +23,7 @@ import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +153,28 @@ class ClientTest {
         assertThat(fixture.lookup())
                 .isEqualTo(new OperationResult.Unavailable(
                         "the replicas hold an older version than this client has seen"));
+    }
+
+    @Test
+    @KnownIssue(bug = "I-57", failure = "lookup after the holders of the unsaved version have crashed")
+    void restartedClientFindsARecordAfterReadingAnUnsavedVersion() {
+        fixture.publish(1);
+        List<DirectoryFixture.Router> holders = closest.subList(0, 2);
+        holders.forEach(holder -> holder.handlerOverrides.put(RequestType.RECONCILE, request -> {}));
+        for (DirectoryFixture.Router replica : closest.subList(2, 8)) {
+            replica.handlerOverrides.put(RequestType.STORE, request -> {});
+            replica.handlerOverrides.put(RequestType.FLOOD, request -> {});
+        }
+        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Unavailable.class);
+        closest.subList(5, 8).forEach(replica -> replica.handlerOverrides.put(RequestType.LOOKUP, request -> {}));
+        fixture.assertFound(2, true);
+        closest.forEach(replica -> replica.handlerOverrides.clear());
+        holders.forEach(holder -> holder.host.crashProcess());
+        fixture.clientRouter.restart();
+
+        assertThat(fixture.lookup())
+                .as("lookup after the holders of the unsaved version have crashed")
+                .isInstanceOf(OperationResult.Found.class);
     }
 
     @Test

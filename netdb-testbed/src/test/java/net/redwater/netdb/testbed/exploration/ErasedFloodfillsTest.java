@@ -7,13 +7,17 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedNetworkBuilder;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The recovery of a network in which most floodfills have lost their disks together. */
 class ErasedFloodfillsTest {
+    private static final long RECOVERY_MILLIS = 15_000;
+
     @Test
     void routersRepublishTheirRecordsAtTheirNextPoll() {
         SimulatedNetwork network = SimulatedNetwork.builder().start();
@@ -30,34 +34,51 @@ class ErasedFloodfillsTest {
                         .toList());
     }
 
+    /** If all 3 disks are lost, a higher version may have been saved, so they store the record without acknowledging it (R7). */
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(int floodfillCount) {
-        SimulatedNetwork network = SimulatedNetwork.builder()
-                .floodfillCount(floodfillCount)
-                .relayCount(24)
-                .start();
-        network.advanceTime(60_000);
-        network.getRouters().subList(3, floodfillCount).forEach(SimulatedRouter::crash);
+    @CsvSource({"2, SAVED", "3, UNAVAILABLE"})
+    void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(
+            int erasedCount, OperationResult.Status expectedStatus) {
+        SimulatedNetwork network = restartThreeFloodfills(SimulatedNetwork.builder(), 3, erasedCount);
+        network.advanceTime(RECOVERY_MILLIS);
 
-        List<SimulatedRouter> erased = network.getRouters().subList(0, 3);
-        restartWithErasedDisks(erased);
-        // Founders without a roster first wait for a backup of it, so that they found no second network.
+        assertThat(publishOnThreeFloodfills(network)).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    @KnownIssue(bug = "I-53", failure = "publish after the loss of all disks")
+    void threeErasedFloodfillsSaveAPublish() {
+        SimulatedNetwork network = restartThreeFloodfills(SimulatedNetwork.builder(), 3, 3);
+        network.advanceTime(RECOVERY_MILLIS);
+
+        assertThat(publishOnThreeFloodfills(network))
+                .as("publish after the loss of all disks")
+                .isEqualTo(OperationResult.Status.SAVED);
+    }
+
+    /** Founders without a roster first wait for a backup of it, so that they found no second network. */
+    @Test
+    void erasedFoundersWithoutAFourthFindRelaysAfterTheirFirstTable() {
+        SimulatedNetwork network = restartThreeFloodfills(SimulatedNetwork.builder(), 4, 3);
         network.runUntil(
-                () -> erased.stream()
+                () -> network.getRouters().subList(0, 3).stream()
                         .allMatch(router -> router.getNode().getMembership().isReady()),
                 11_000);
-        network.advanceTime(15_000);
+        network.advanceTime(RECOVERY_MILLIS);
 
-        // A higher version may have been saved, so they store the record without acknowledging it (R7).
-        ServiceIdentity service = network.createService();
-        assertThat(network.getRouter(0).publish(service, network.createRecord()).getStatus())
-                .isEqualTo(OperationResult.Status.UNAVAILABLE);
-        assertThat(network.getRouters().subList(0, 3))
-                .allSatisfy(floodfill -> assertThat(
-                                floodfill.getNode().getStoredRecords().values())
-                        .extracting(SignedRecord::getKey)
-                        .contains(service.address().getKey()));
+        assertThat(publishOnThreeFloodfills(network)).isEqualTo(OperationResult.Status.UNAVAILABLE);
+    }
+
+    @Test
+    @KnownIssue(bug = "300", failure = "floodfills that hold the record")
+    void erasedFoundersWithoutAFourthFindRelaysAfterTheirRestart() {
+        for (long seed = 1; seed <= 30; seed++) {
+            SimulatedNetwork network =
+                    restartThreeFloodfills(SimulatedNetwork.builder().seed(seed), 4, 3);
+            network.advanceTime(RECOVERY_MILLIS);
+
+            assertThat(publishOnThreeFloodfills(network)).isEqualTo(OperationResult.Status.UNAVAILABLE);
+        }
     }
 
     @Test
@@ -83,6 +104,30 @@ class ErasedFloodfillsTest {
         }
 
         assertThat(getTableSize(lagging)).isEqualTo(8);
+    }
+
+    /** Erases the first {@code erasedCount} floodfills, and crashes all beyond the third. */
+    private static SimulatedNetwork restartThreeFloodfills(
+            SimulatedNetworkBuilder builder, int floodfillCount, int erasedCount) {
+        SimulatedNetwork network =
+                builder.floodfillCount(floodfillCount).relayCount(24).start();
+        network.advanceTime(60_000);
+        network.getRouters().subList(3, floodfillCount).forEach(SimulatedRouter::crash);
+        restartWithErasedDisks(network.getRouters().subList(0, erasedCount));
+        return network;
+    }
+
+    /** Publishes a new service on the first floodfill, and asserts that the first 3 store its record. */
+    private static OperationResult.Status publishOnThreeFloodfills(SimulatedNetwork network) {
+        ServiceIdentity service = network.createService();
+        OperationResult result = network.getRouter(0).publish(service, network.createRecord());
+        assertThat(network.getRouters().subList(0, 3))
+                .filteredOn(floodfill -> floodfill.getNode().getStoredRecords().values().stream()
+                        .map(SignedRecord::getKey)
+                        .anyMatch(service.address().getKey()::equals))
+                .as("floodfills that hold the record")
+                .hasSize(3);
+        return result.getStatus();
     }
 
     private static int getTableSize(SimulatedRouter router) {

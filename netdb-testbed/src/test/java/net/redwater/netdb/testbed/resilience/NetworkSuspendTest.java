@@ -10,6 +10,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,14 @@ class NetworkSuspendTest {
         network.advanceTime(12 * 60_000);
 
         assertThat(reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+        assertFoundWithinTwoMinutes();
+    }
+
+    @Test
+    @KnownIssue(bug = "I-56", failure = "outage in ms")
+    void firstPublishInALaterEpochSucceedsWithinTwoMinutes() {
+        suspendNetwork(2880);
+        RecordedPublication.start(host, service, body, HostRole.PRIMARY);
         assertFoundWithinTwoMinutes();
     }
 
