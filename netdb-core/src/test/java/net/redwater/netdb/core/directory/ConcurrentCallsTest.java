@@ -32,9 +32,9 @@ class ConcurrentCallsTest extends HostingTestBase {
 
     @Test
     void threeHostsSaveTheirRestrictedPublishesWhileTwoWitnessesAreDown() {
-        assertThat(publishFromThreeHosts(createRestrictedBody(1, 0)))
-                .as("results of concurrent restricted publishes")
-                .hasOnlyElementsOfType(OperationResult.Saved.class);
+        long startMillis = fixture.getWallMillis();
+
+        assertFirstSignaturesSaved(publishFromThreeHosts(createRestrictedBody(1, 0)), startMillis);
     }
 
     @Test
@@ -53,14 +53,7 @@ class ConcurrentCallsTest extends HostingTestBase {
         fixture.advanceTime(LIFETIME_MILLIS + 10_000);
 
         long startMillis = fixture.getWallMillis();
-        List<OperationResult> results = callFromThreeHosts(Publisher::withdraw);
-
-        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
-        // The last call starts after 1400 ms. Its lookup and the clock offset of the service add at most 2500 ms.
-        assertThat(results.stream()
-                        .map(result -> result.getServedRecord().getHeader().publishTimeMillis()))
-                .as("publish times, which a further signature would advance")
-                .allMatch(timeMillis -> timeMillis < startMillis + 3900);
+        assertFirstSignaturesSaved(callFromThreeHosts(Publisher::withdraw), startMillis);
     }
 
     @Test
@@ -120,6 +113,15 @@ class ConcurrentCallsTest extends HostingTestBase {
         fixture.advanceTime(LIFETIME_MILLIS - 10_000);
 
         assertThat(host.warnedExpiries).containsExactly(live.getHeader().expiresAtMillis());
+    }
+
+    private static void assertFirstSignaturesSaved(List<OperationResult> results, long startMillis) {
+        assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
+        // The last call starts after 1400 ms. Its lookup and the clock offset of the service add at most 2500 ms.
+        assertThat(results.stream()
+                        .map(result -> result.getServedRecord().getHeader().publishTimeMillis()))
+                .as("publish times, which a further signature would advance")
+                .allMatch(timeMillis -> timeMillis < startMillis + 3900);
     }
 
     private List<OperationResult> publishFromThreeHosts(ServiceRecord record) {

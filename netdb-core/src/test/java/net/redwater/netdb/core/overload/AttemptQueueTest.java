@@ -181,6 +181,19 @@ class AttemptQueueTest {
         assertThat(counts).containsExactly(11, 7, 5, 4, 4);
     }
 
+    @Test
+    void refusalsShrinkTheWindowAndEndSlowStartBehindALongBacklog() {
+        submitTickets(lane, 4000);
+        completeRoundTrip(this::recordImmediateResponse);
+        long startMillis = network.getScheduler().getMonotonicMillis();
+
+        completeRoundTrip(ticket -> ticket.recordRefusal(startMillis));
+        assertThat(started).hasSize((int) (32 * (1 - CongestionWindow.REFUSAL_DECREASE_FRACTION)));
+
+        completeRoundTrip(this::recordImmediateResponse);
+        assertThat(started).hasSizeLessThan(32);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 248, 496", "10, 239, 478", "40, 209, 222", "256, 179, 190"})
     void largeWindowShrinksAndPausesSlowStartInProportionToItsRefusals(
