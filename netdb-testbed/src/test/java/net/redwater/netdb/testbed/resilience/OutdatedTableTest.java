@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lookups by a reader whose floodfills keep a table that the publisher's side has replaced. */
 class OutdatedTableTest {
+    private static final int SERVICE_COUNT = 4;
     private static final String DENIED_LOOKUP = "lookup of the saved record";
     private static final Set<Storage.Table> RECORD_TABLES =
             EnumSet.of(Storage.Table.RECORDS, Storage.Table.REPLICA_STATE, Storage.Table.RETIREMENTS);
@@ -76,7 +77,11 @@ class OutdatedTableTest {
         // Both sides refuse lookups until what they may lack has expired.
         awaitServiceRetention(network);
 
-        assertSaveNotDenied(network, network.getRouter(23), network.getRouter(12));
+        for (int index = 0; index < SERVICE_COUNT; index++) {
+            ServiceIdentity service = network.createService();
+            assertNotDenied(
+                    network.getRouter(12), service, network.getRouter(23).publish(service, network.createRecord()));
+        }
     }
 
     @Test
@@ -267,9 +272,11 @@ class OutdatedTableTest {
 
     private static void assertSaveNotDenied(
             SimulatedNetwork network, SimulatedRouter publisher, SimulatedRouter reader) {
-        for (int index = 0; index < 4; index++) {
+        for (int index = 0; index < SERVICE_COUNT; index++) {
             ServiceIdentity service = network.createService();
-            assertNotDenied(reader, service, publisher.publish(service, network.createRecord()));
+            OperationResult result = publisher.publish(service, network.createRecord());
+            assertThat(result).isInstanceOf(OperationResult.Saved.class);
+            assertNotDenied(reader, service, result);
         }
     }
 
