@@ -486,10 +486,18 @@ These were checked by a model that wrote none of the changes. Its own correction
 | `RestoredStateTest`, `UpgradeFaultTest` (bug 160) | Accepted. Both expected failures demanded a result at the start, which no router can have before a lookup. They now wait for it, so **the time until then is untested**. |
 | The history checker and `promise-check` ([changes](narrower-excuses.md)) | Stricter, except that a restored floodfill, or one that was away during the save, is no observer of a rollback. The exceptions for restored tables, wrong seniors and completed calls limit only new checks. |
 | Loss of every disk; a publish after a majority's backward step | Wider than on `0f8ccf8b`, for failed calls only, and forced by the fixes of the false `NOT_FOUND`. |
-| `AttemptQueueTest`, `RestartWithClockOffsetsTest` | Same assertions. The first no longer tests refusals behind a long backlog, and the second accepts a reported clock offset as healthy. |
+| `AttemptQueueTest`, `RestartWithClockOffsetsTest` | Same assertions. The first had lost its refusals behind a long backlog, which a new case has. The second accepts a reported clock offset as healthy. |
 | `HostConditionsTest` (bug 65) | Accepted. It drives the move of the socket by hand, and no longer requires a right source address before that move. |
+| `HostileRelayTest`, 3 of 20 seeds may end on a hostile first hop | **Weaker** than 0 of 4, and stricter for lookups. Each seed must now also prefer an honest one at some time, as seeds 1 to 100 did. |
+| `OutdatedTableTest`, either side may refuse | **Too wide, and narrowed.** Bug 146's case and those of a recovery still save, and must again. The cases of bugs 21 and 140 do not require a save, since the fix refuses some. |
+| `SplitTest`, `DepartureTest`, `SplitModel`, `ErasedMajorityTest` | As strict or stricter for answers. A bridged side's removal may now take the loss timeout plus 300 s, **instead of 150 s**. |
+| A silent third counts without opted-out members that may be removed | Accepted. It makes removals less certain, only beside an opt-out. |
 
-The fixes of the bugs 1, 10 to 13, 17, 29, 33, 35, 37, 45, 52, 69, 103, 105, 120, 190 and 193 were disabled. Their tests then failed, with these exceptions:
+The fixes of the bugs 1, 10 to 13, 17, 29, 33, 35, 37, 45, 52, 62, 69, 103, 105, 120, 190 and 193 were disabled. Their tests then failed, with these exceptions:
 
 - The cases of `ReaderRestrictionTest` for bugs 33 and 35 passed, because withdrawals and retirements now show the restriction too. Each now also runs with erased floodfills, and fails without its fix.
 - `rowWithADamagedRoutingKeyBlocksNoCatchUpOfOtherKeys` fails only if the start's repair of routing keys is disabled too. It no longer covers a peer that offers such a row.
+- `threeHostsSaveTheirRestrictedPublishesWhileTwoWitnessesAreDown` (bug 62) passed. It now also bounds the publish times, and fails without the fix.
+
+**The reviewer widened one estimate after a failing seed.** Since removals need an agreement, seed 1000191 reported 37 violations. 4 of 13 floodfills and 2 volunteers were cut off, and the admission made them
+6 of 16, which blocks removals (R15). The checker ignored admissions during an outage, and took the 4 for removed. The printed tables had 16 members, except for 12 on 3 routers for about 40 s. It now counts such volunteers from their earliest admission.

@@ -146,9 +146,27 @@ final class RemovalEstimator {
             if (2 * silentCount >= Math.min(listedCount, ReplicaGroups.GROUP_SIZE)) {
                 splitOutages.add(period);
             }
+        } else {
+            addMassOutageAfterAdmissions(period, silentCount, listedCount - removableCount);
         }
         if (2 * silentCount >= listedCount) {
             majorityOutages.add(period);
+        }
+    }
+
+    /** Volunteers that are silent in {@code period} and may be admitted in it can complete a silent third, which blocks the pending removals. */
+    private void addMassOutageAfterAdmissions(Period period, int silentCount, int listedCount) {
+        long[] admissionTimesMicros = floodfills.stream()
+                .filter(floodfill -> Period.anyContains(floodfill.listSilences(), period.fromMicros()))
+                .mapToLong(floodfill -> floodfill.admission().fromMicros())
+                .filter(timeMicros -> timeMicros > period.fromMicros() && timeMicros < period.untilMicros())
+                .sorted()
+                .toArray();
+        for (int count = 1; count <= admissionTimesMicros.length; count++) {
+            if (3 * (silentCount + count) >= listedCount + count) {
+                massOutages.add(new Period(admissionTimesMicros[count - 1], period.untilMicros()));
+                return;
+            }
         }
     }
 }

@@ -31,4 +31,25 @@ class RemovalEstimatorTest {
 
         assertThat(removals.certain()).extracting(Period::fromMicros).containsExactly(toMicros(expectedSecond));
     }
+
+    /** Some of 13 founders, and 2 volunteers, are cut off from 100 s to 300 s. */
+    @ParameterizedTest
+    @CsvSource({"4, 150, false", "2, 150, true", "4, 230, true"})
+    void silentVolunteersBlockAPendingRemovalOnlyIfTheyCompleteAThird(
+            int silentFounderCount, int admissionSecond, boolean isRemovalCertain) {
+        FaultInterval cutOff = new FaultInterval(FaultInterval.Kind.CUT_OFF, toMicros(100), toMicros(300), "cut off");
+        List<RouterTimeline> floodfills = IntStream.range(0, 15)
+                .mapToObj(index -> new RouterTimeline(
+                        index,
+                        index,
+                        Period.at(0),
+                        Period.at(index < 13 ? 0 : toMicros(admissionSecond)),
+                        index < silentFounderCount || index >= 13 ? List.of(cutOff) : List.of()))
+                .toList();
+
+        Removals removals =
+                new RemovalEstimator(floodfills, new AdmissionDelay(0, 0)).estimateRemovals(floodfills.get(0));
+
+        assertThat(removals.certain()).hasSize(isRemovalCertain ? 1 : 0);
+    }
 }
