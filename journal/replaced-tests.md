@@ -491,6 +491,8 @@ These were checked by a model that wrote none of the changes. Its own correction
 | `HostileRelayTest`, 3 of 20 seeds may end on a hostile first hop | **Weaker** than 0 of 4, and stricter for lookups. Each seed must now also prefer an honest one at some time, as seeds 1 to 100 did. |
 | `OutdatedTableTest`, either side may refuse | **Too wide, and narrowed.** Bug 146's case and those of a recovery still save, and must again. The cases of bugs 21 and 140 do not require a save, since the fix refuses some. |
 | `SplitTest`, `DepartureTest`, `SplitModel`, `ErasedMajorityTest` | As strict or stricter for answers. A bridged side's removal may now take the loss timeout plus 300 s, **instead of 150 s**. |
+| The disks of a save are lost, and all other replicas restart | **Wider**, for failed calls only, and forced by the fix of bug 22. One case of `LostCopiesTest` now expects `UNAVAILABLE` where it had `FOUND`, and `FloodfillTest` avoids that case. |
+| `restoredNetworkGivesNoStaleAnswerWhileOnlyReadersReachTheLastHolders` | **Weaker** than the expected failure: it does not judge readers whose last relays reach no holder. The others must get `FOUND`. |
 | A silent third counts without opted-out members that may be removed | Accepted. It makes removals less certain, only beside an opt-out. |
 
 The fixes of the bugs 1, 10 to 13, 17, 29, 33, 35, 37, 45, 52, 62, 69, 103, 105, 120, 190 and 193 were disabled. Their tests then failed, with these exceptions:
