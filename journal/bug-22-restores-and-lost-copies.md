@@ -49,7 +49,8 @@ The test had also judged a reader whose 4 last relays were all restored floodfil
 
 The cost: after such a restart, a lookup of a key with an absent replica takes 4 attempts, of which at least 2 wait for a fan-out's timeout of 0.6 s or more. That ends with the replica's return or removal.
 The wire protocol has a new reply code. Lookups through proxies are unchanged, because a proxy is a floodfill, and a hot key's replicas cannot take direct retries.
-Neither change has run on router processes.
+On router processes, 6 of 84 lookups were still stale, all in one round. Their cause was not traced; a pool whose last relays are all restored floodfills would explain it.
+The rule for kept disks has not run on router processes.
 
 ## On router processes
 
@@ -57,7 +58,7 @@ Neither change has run on router processes.
 |---|---|---|
 | Young backups, 13 floodfills | Every lookup stale, in 3 of 3 runs | All 20 lookups of 2 runs `UNAVAILABLE`; with current disks, all 12 found |
 | All 4 floodfills lose `records.db` | 5 of 5 `NOT_FOUND` | 5 of 5 `UNAVAILABLE`; with one kept disk, all found |
-| 6 of 8 floodfills restored, with no link to the 2 holders | 104 of 168 stale | 55 of 84 stale, in one run |
+| 6 of 8 floodfills restored, with no link to the 2 holders | 104 of 168 stale | 55 of 84 stale, and 6 of 84 with provisional answers, in one run each |
 | The reader and all floodfills restored | The older version | The same |
 
 ## Cost
