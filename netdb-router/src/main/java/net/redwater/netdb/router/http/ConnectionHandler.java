@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -23,6 +24,7 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Failure;
 import net.redwater.netdb.router.runtime.AsyncLogger;
@@ -33,6 +35,10 @@ import org.slf4j.Logger;
 final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOG = AsyncLogger.getLogger(ConnectionHandler.class);
     private static final int MAX_PIPELINED_REQUESTS = 16;
+
+    /** A client that has closed only its output looks like one that has gone. It gets the responses that are ready within this time. */
+    private static final long HALF_CLOSE_TIMEOUT_MILLIS = 250;
+
     private static final Failure TOO_MANY_STREAMS = new Failure.Busy(
             Duration.ofSeconds(1),
             "the HTTP API has reached its limit of open watches and publications; close one first");
@@ -47,6 +53,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
 
     private int pipeliningPermitCount;
     private boolean continueDeferred;
+    private boolean streaming;
+    private boolean inputClosed;
 
     /**
      * All connections of a server share the two semaphores.
@@ -97,6 +105,13 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (event instanceof IdleStateEvent
                 && (pendingResponses.isEmpty() || !context.channel().isWritable())) {
             context.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            inputClosed = true;
+            if (pendingResponses.isEmpty() || streaming) {
+                context.close();
+            } else {
+                context.executor().schedule(() -> context.close(), HALF_CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            }
         }
     }
 
@@ -168,6 +183,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
         if (!pendingResponses.isEmpty() && canRespond(context)) {
             dispatchLeadingReads();
             writeNextResponse(context);
+        } else if (inputClosed) {
+            context.close();
         } else if (continueDeferred) {
             continueDeferred = false;
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -176,6 +193,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
 
     private ChannelFuture writeResponse(ApiResponse response, Channel channel) {
         if (response instanceof StreamingResponse) {
+            if (inputClosed) {
+                return channel.close();
+            }
             if (!streamPermits.tryAcquire()) {
                 // Refused streams must not occupy the remaining connections.
                 return ResultJson.toResponse(ResultJson.encodeLookup(TOO_MANY_STREAMS))
@@ -183,6 +203,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpReques
                         .writeTo(channel);
             }
             channel.closeFuture().addListener(closed -> streamPermits.release());
+            streaming = true;
         }
         return response.writeTo(channel);
     }

@@ -35,6 +35,7 @@ final class ServerSockets {
                         new DefaultThreadFactory("netdb-http"),
                         useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true);
         if (useEpoll) {
             return bootstrap

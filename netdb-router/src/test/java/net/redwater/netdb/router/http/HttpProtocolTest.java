@@ -142,6 +142,17 @@ final class HttpProtocolTest {
     }
 
     @Test
+    void answersAClientThatClosesItsOutputAfterTheRequest() throws IOException {
+        for (int index = 0; index < 20; index++) {
+            try (Socket socket = openConnection("GET /public HTTP/1.1\r\n" + HOST + "\r\n")) {
+                socket.shutdownOutput();
+
+                assertThat(createReader(socket).lines()).contains("HTTP/1.1 200 OK");
+            }
+        }
+    }
+
+    @Test
     void limitsChunkedBodySize() throws IOException {
         String chunks = ("4000\r\n" + "x".repeat(0x4000) + "\r\n").repeat(3) + "0\r\n\r\n";
         assertThat(sendRequest("POST /v1/length", HOST + AUTHORIZATION + "Transfer-Encoding: chunked\r\n", chunks))
