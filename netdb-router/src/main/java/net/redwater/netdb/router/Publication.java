@@ -84,7 +84,7 @@ public final class Publication implements AutoCloseable {
     /** After {@code timeout} the result is {@link Failure.Unavailable}, but the withdrawal continues and may still be saved. */
     public CompletableFuture<PublishResult> withdraw(CallTimeout timeout) {
         Objects.requireNonNull(timeout, "timeout");
-        return dispatcher.submitPublish(callback -> publisher.withdraw(gate.guardCall(callback)), timeout);
+        return dispatcher.submitPublish(callback -> publisher.withdraw(role, gate.guardCall(callback)), timeout);
     }
 
     /** Stops republishing, cancels the publishes in progress and releases the tunnels. A withdrawal continues. The last saved version can be found until it expires. */

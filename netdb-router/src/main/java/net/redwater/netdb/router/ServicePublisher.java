@@ -45,8 +45,6 @@ final class ServicePublisher {
     /** The record that was last accepted for republishing. */
     private @Nullable ServiceRecord hostedRecord;
 
-    private @Nullable HostRole hostedRole;
-
     /** The wall time of a call that has permitted a widening, while {@code hostedRecord} waits at the limit on services. */
     private OptionalLong waitingWidening = OptionalLong.empty();
 
@@ -118,7 +116,7 @@ final class ServicePublisher {
 
     /** Publishes a withdrawal, and gives up ownership. */
     void withdrawOnce(Consumer<PublishResult> callback) {
-        withdraw(callback);
+        withdraw(HostRole.PRIMARY, callback);
         releaseOwnership();
     }
 
@@ -151,7 +149,6 @@ final class ServicePublisher {
         OptionalLong inheritedWidening = pendingWidening.isPresent() ? pendingWidening : waitingWidening;
         if (failure.orElse(null) instanceof Failure.Busy busy) {
             hostedRecord = record;
-            hostedRole = role;
             waitingWidening =
                     policy == ReaderPolicy.WIDEN ? OptionalLong.of(clock.getWallTimeMillis()) : inheritedWidening;
             ownershipRetry.cancel();
@@ -162,7 +159,6 @@ final class ServicePublisher {
         runAsOwner(failure, callback, owned -> {
             ownershipRetry.cancel();
             hostedRecord = record;
-            hostedRole = role;
             waitingWidening = OptionalLong.empty();
             owned.hostService(record, role, policy, inheritedWidening, new ResultListener(callback));
         });
@@ -191,7 +187,7 @@ final class ServicePublisher {
     }
 
     /** A standby withdraws no record of another host, which may have replaced its own since its last check. */
-    void withdraw(Consumer<PublishResult> callback) {
+    void withdraw(HostRole role, Consumer<PublishResult> callback) {
         if (isWaitingForOtherHost()) {
             callback.accept(STANDBY_NOT_ACTIVE);
             return;
@@ -200,7 +196,7 @@ final class ServicePublisher {
         waitingWidening = OptionalLong.empty();
         Consumer<OperationResult> listener = new ResultListener(callback)::handleResult;
         runAsOwner(acquireOwnership(), callback, owned -> {
-            if (hostedRole == HostRole.STANDBY) {
+            if (role == HostRole.STANDBY) {
                 owned.withdrawOwnRecord(listener);
             } else {
                 owned.withdraw(listener);

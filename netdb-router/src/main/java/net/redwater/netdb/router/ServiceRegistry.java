@@ -231,11 +231,14 @@ public final class ServiceRegistry {
         PendingChange change = new PendingChange(gate.guardCall(result -> callback.accept(Optional.of(result))));
         store.delete(registration.row.service(), change.addWrite());
         // A rejection would say that the service is still registered.
-        registration.publisher.withdraw(result -> change.handleResult(
-                result instanceof Failure.Rejected rejection
-                        ? new Failure.Unavailable("the service was unregistered, but its record cannot be withdrawn: "
-                                + rejection.message())
-                        : result));
+        registration.publisher.withdraw(
+                registration.row.role(),
+                result -> change.handleResult(
+                        result instanceof Failure.Rejected rejection
+                                ? new Failure.Unavailable(
+                                        "the service was unregistered, but its record cannot be withdrawn: "
+                                                + rejection.message())
+                                : result));
         registration.publisher.close();
     }
 

@@ -65,7 +65,7 @@ class PublisherTableTest {
                 Stream.generate(network::createService).limit(8).toList();
         for (ServiceIdentity service : services) {
             ServicePublisher first = createPublisher(service);
-            first.withdraw(result -> {});
+            first.withdraw(HostRole.PRIMARY, result -> {});
             first.close();
             network.advanceTime(53);
             createPublisher(service).keepAlive(record, HostRole.PRIMARY, ReaderPolicy.WIDEN, results::add);
@@ -87,7 +87,7 @@ class PublisherTableTest {
         ServicePublisher first = createPublisher(
                 delegated ? master.delegate(network.getCrypto(), now, now.plusSeconds(86_400)) : master);
         droppingStores = true;
-        first.withdraw(result -> {});
+        first.withdraw(HostRole.PRIMARY, result -> {});
         first.close();
         network.advanceTime(3500);
 
@@ -109,7 +109,7 @@ class PublisherTableTest {
         network.advanceTime(3000);
         ServicePublisher publisher = createPublisher(master);
 
-        publisher.withdraw(results::add);
+        publisher.withdraw(HostRole.PRIMARY, results::add);
         publisher.close();
 
         assertThat(table.countServices()).isZero();

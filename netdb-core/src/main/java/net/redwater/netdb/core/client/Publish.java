@@ -191,8 +191,9 @@ final class Publish implements PublishOperation.Draft {
     @Override
     public @Nullable OperationResult findConflict(SignedRecord newerRecord) {
         parts.recordObserver().accept(newerRecord);
-        if (body == null && newerRecord.isWithdrawal()) {
-            // The live record is already hidden, and withdrawals that tie again would delay one another.
+        if (body == null) {
+            // The next version retires the delegations. Otherwise a host that keeps publishing could prevent its own
+            // retirement.
             tieBreakerPending = false;
         }
         RejectionReason reason =

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -137,6 +138,27 @@ class ConcurrentRemovalTest extends HostingTestBase {
 
         assertSaved(firstHost.results.get(0));
         assertThat(findTunnelId()).isEqualTo(99);
+        assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
+    }
+
+    @Test
+    void delegatedHostThatKeepsChangingTheListDoesNotDelayItsRetirement() {
+        Host delegatedHost = new Host(delegateKey());
+        Host owner = new Host(master);
+        assertSaved(delegatedHost.publishOnce(createRestrictedBody(1, 0)));
+        fixture.network.setDelayMillis(200);
+        List<OperationResult> withdrawals = new ArrayList<>();
+
+        for (int count = 0; count < 150; count++) {
+            if (count == 20) {
+                owner.publisher.withdraw(withdrawals::add);
+            }
+            delegatedHost.publisher.publishService(
+                    createRestrictedBody(2, count % 2), ReaderPolicy.WIDEN, delegatedHost.results::add);
+            fixture.advanceTime(100);
+        }
+
+        assertThat(withdrawals).singleElement().isInstanceOf(OperationResult.Saved.class);
         assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
     }
 
