@@ -43,6 +43,7 @@ final class FirstHopSet {
 
     private List<FirstHop> persistedHops = List.of();
     private long lastConnectivityMillis = FirstHop.NEVER;
+    private long lastBuildMillis = FirstHop.NEVER;
 
     FirstHopSet(Environment environment, RelaySelector selector, MembershipView membership) {
         this.environment = environment;
@@ -111,6 +112,18 @@ final class FirstHopSet {
         if (!path.fallback()) {
             lastConnectivityMillis = getNowMillis();
         }
+    }
+
+    void recordBuild(TunnelPath path) {
+        recordConnectivity(path);
+        if (!path.fallback()) {
+            lastBuildMillis = getNowMillis();
+        }
+    }
+
+    /** Returns when the latest ordinary build of any pool completed. */
+    long getLastBuildMillis() {
+        return lastBuildMillis;
     }
 
     long getLastConnectivityMillis() {

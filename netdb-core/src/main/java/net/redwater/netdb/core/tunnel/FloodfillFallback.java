@@ -95,9 +95,10 @@ final class FloodfillFallback {
         }
         lastRequestMillis = nowMillis;
         // Without an outage, floodfills are no better than relays that are merely slow, and have more to do.
+        // Only builds show that: in a partition, another pool's one working tunnel keeps answering probes.
         long startMillis = survey.hasFoundOutage()
                 ? firstRequestMillis + ACKNOWLEDGMENT_DELAY_MILLIS
-                : Math.max(firstRequestMillis, firstHops.getLastConnectivityMillis()) + START_DELAY_MILLIS;
+                : Math.max(firstRequestMillis, firstHops.getLastBuildMillis()) + START_DELAY_MILLIS;
         if (nowMillis < startMillis || survey.isSurveying()) {
             return null;
         }
@@ -158,6 +159,10 @@ final class FloodfillFallback {
         }
         if (!plainHops.isEmpty() && lastRequestMillis - firstRequestMillis < DOWN_HOP_TRIAL_MILLIS) {
             return plainHops;
+        }
+        // A tunnel that has just answered has a working first hop, so no further router needs to see this one's address.
+        if (!survey.hasFoundOutage() && lastRequestMillis < firstHops.getLastConnectivityMillis() + START_DELAY_MILLIS) {
+            return List.of();
         }
         temporaryHops.removeIf(hop -> hasFailed(hop)
                 || !(responders.contains(hop.getContact())

@@ -77,7 +77,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
         // A late build may have waited out a pause of this router or of a relay, which is no part of the round trip.
         long roundTripMillis = Math.min(buildMillis, context.statistics().getRaceDelayMillis());
         context.statistics().recordBuildCompletion(buildMillis);
-        context.firstHops().recordConnectivity(path);
+        context.firstHops().recordBuild(path);
         path.firstHop().recordBuild(context.getNowMillis());
         scheduler.handleBuildEnd(
                 this,

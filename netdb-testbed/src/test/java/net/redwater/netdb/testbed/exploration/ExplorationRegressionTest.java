@@ -31,9 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Defects that generated scenarios found, reduced so that they do not depend on a seed. */
 @Execution(ExecutionMode.CONCURRENT)
 class ExplorationRegressionTest {
-    /** In 682 and 842, replicas of the closest group are catching up as seniors. In 1264, a minority's clocks are 50 s behind. */
+    /** In 682 and 842, replicas of the closest group are catching up as seniors. In 1264, a minority's clocks are 50 s behind. In 1443, only another pool has a tunnel after a partition. */
     @ParameterizedTest
-    @ValueSource(longs = {682, 842, 1264})
+    @ValueSource(longs = {682, 842, 1264, 1443})
     void scenarioWithFormerlyFailedLookupsHasNoViolation(long seed) {
         assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
     }
