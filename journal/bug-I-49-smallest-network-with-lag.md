@@ -4,19 +4,22 @@
 
 **How it showed.** In the simulator, with 3 floodfills and 1 relay that each report a timer lag in a random quarter of all periods of 1 or 5 s, a publish ended `BUSY`.
 
-**Cause.** A router always admits a light load: a burst of 16 requests, and one a second. But every request used up that allowance, also without a lag. The survey's pings alone
-exceed it, so it was empty whenever a lag began. A relay's refusal then lengthened the publisher's backoff, until the acknowledgments from its two tunnels were over 3 s apart (R4).
+**Cause.** A save there needs acknowledgments through two tunnels within 3 s (R4). Each refusal by a lagging relay doubled the publisher's backoff. The wait after a refusal is at most 1 s,
+but that after an incomplete response was up to 6.4 s, so its acknowledgments expired.
 
-**Fix.** Only work that would otherwise be refused uses the allowance.
+**Fix.** Once a publish has been refused, the wait after an incomplete response has the same bound.
 
 | Lag | Failed runs before | After |
 |---|---|---|
 | 30 ms | 0 of 600 | Not run |
-| 80 ms | 6 of 600 | 0 of 1,000 |
-| 300 ms | 113 of 600 | 105 of 1,000 |
+| 80 ms | 6 of 600 | 1 of 1,000, not traced |
+| 300 ms, in periods of 1 s | 67 of 300 | 26 of 300 |
 
 **Test.** `SmallestNetworkTest`.
 
-**Cost.** An overloaded router admits up to 16 requests, and one a second, more than before.
+**Cost.** Such a publish repeats its store about once a second while its quorum is missing.
+
+**Failed attempts.** The survey's pings use up a router's allowance for a light load before a lag begins. Charging it only for work that would be refused gave 0 failures in 1,000 runs at 80 ms.
+It was reverted, because an overloaded router then admitted more than `BusyTest` and `TunnelDeliveryTest` allow. Charging it only after a late timer left 7 failures.
 
 **What remains.** A standing delay of 300 ms is an overload, in which relays refuse even upkeep, and in this network no tunnel can avoid that relay. The result is `BUSY`.

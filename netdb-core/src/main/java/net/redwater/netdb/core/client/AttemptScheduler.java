@@ -348,7 +348,11 @@ final class AttemptScheduler {
                     overloadResult.map(OperationResult.Busy::retryAfterMillis).orElse(0L));
         } else {
             ticket.release();
-            backOff(limitBackoffMillis(settings.backoff().generateDelayMillis()));
+            // Earlier refusals have lengthened the backoff, which must not outlast the confirmations of this response
+            // (R4).
+            boolean isBounded = refused && settings.rank() != AttemptQueue.Rank.LOOKUP;
+            backOff(limitBackoffMillis(
+                    settings.backoff().generateDelayMillis(isBounded ? MAX_REFUSAL_BACKOFF_MILLIS : Long.MAX_VALUE)));
         }
     }
 

@@ -142,10 +142,10 @@ final class AdmissionController implements Admission {
         return pressureDelay.getMillis();
     }
 
-    /** Returns whether the processor has time for one unit of work. Only work that would be refused uses up the light load. */
+    /** Returns whether the processor has time for one unit of work. */
     boolean admitWork(Stage stage, Priority priority) {
         updateDelays();
-        return hasProcessorTime(stage, priority) || isLightLoad(stage);
+        return isLightLoad(stage) || hasProcessorTime(stage, priority);
     }
 
     /** Counts one unit of work, unless it exceeds the light load. */

@@ -160,8 +160,10 @@ final class FloodfillFallback {
         if (!plainHops.isEmpty() && lastRequestMillis - firstRequestMillis < DOWN_HOP_TRIAL_MILLIS) {
             return plainHops;
         }
-        // A tunnel that has just answered has a working first hop, so no further router needs to see this one's address.
-        if (!survey.hasFoundOutage() && lastRequestMillis < firstHops.getLastConnectivityMillis() + START_DELAY_MILLIS) {
+        // A tunnel that has just answered has a working first hop, so no further router needs to see this one's
+        // address.
+        if (!survey.hasFoundOutage()
+                && lastRequestMillis < firstHops.getLastConnectivityMillis() + START_DELAY_MILLIS) {
             return List.of();
         }
         temporaryHops.removeIf(hop -> hasFailed(hop)
