@@ -96,6 +96,9 @@ final class HostCoordinator implements PublicationListener {
     /** Whether that call has no result yet. Until then it widens the readers of any record. */
     private boolean isWideningCallPending = true;
 
+    /** Whether that call has waited outside this publisher, whose records may therefore be of later calls. */
+    private boolean isWideningOvertaken;
+
     private boolean blockedByRestriction;
     private boolean stopped;
     private boolean stoppedByRetirement;
@@ -145,11 +148,13 @@ final class HostCoordinator implements PublicationListener {
 
     /** Replaces {@code previous} and continues its schedule, so that frequent updates of the record postpone no check and no takeover. */
     void start(@Nullable HostCoordinator previous) {
+        isWideningOvertaken = isWideningInherited && signer.hasSigned();
         if (previous != null) {
             if (policy != ReaderPolicy.WIDEN && !record.hasReaderOutside(previous.record)) {
                 previous.findPendingWidening().ifPresent(this::continueWidening);
             }
-            if (isWideningInherited) {
+            if (isWideningInherited && previous.findPendingWidening().isPresent()) {
+                isWideningOvertaken = previous.isWideningOvertaken;
                 isWideningCallPending = previous.isWideningCallPending && previous.wideningMillis == wideningMillis;
             }
             replaceCoordinator(previous);
@@ -367,7 +372,7 @@ final class HostCoordinator implements PublicationListener {
         SignedRecord shownRecord = version.record();
         return isRetryingWidening()
                 && shownRecord != null
-                && !history.isOwnStamp(version.stamp())
+                && (isWideningOvertaken || !history.isOwnStamp(version.stamp()))
                 && signer.isDatedAfter(shownRecord, wideningMillis)
                 && readers.isRecordWidenedBy(shownRecord, record.authorizedClients());
     }

@@ -162,6 +162,24 @@ class ConcurrentRemovalTest extends HostingTestBase {
         assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
     }
 
+    /** Without a live record, the two calls have no common version to tie at. */
+    @Test
+    @KnownIssue(bug = "234", failure = REMOVED_CLIENT)
+    void savedRemovalOutlastsAWithdrawalAfterALapse() {
+        createHosts(master);
+        publishFullList();
+        fixture.advanceTime(LIFETIME_MILLIS);
+        secondHost.dropRequests(RequestType.STORE);
+        secondHost.publisher.withdraw(secondHost.results::add);
+        assertSaved(firstHost.publishOnce(createRestrictedBody(2, 0, 2)));
+        secondHost.deliverAllRequests();
+        fixture.advanceTime(10_000);
+
+        secondHost.publishOnce(createRestrictedBody(99, 0, 1, 2));
+
+        assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+    }
+
     /** The retry must exceed the unsaved version, so it does not tie with the other host's change. */
     @Test
     @KnownIssue(bug = "38", failure = REMOVED_CLIENT)
