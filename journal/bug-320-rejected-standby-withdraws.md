@@ -8,6 +8,6 @@
 
 **Fix.** The publication or registration passes its role with the withdrawal.
 
-**Test.** `StandbyWithdrawalTest.standbyPublicationWhoseRecordWasRejectedDoesNotWithdrawTheRecordOfThePrimary`.
+**Test.** `RejectedStandbyWithdrawalTest`.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** That version is tried once. Above any record that a replica shows, the withdrawal signs the retiring version, with that record's restriction.
 
-**Test.** `ConcurrentRemovalTest.delegatedHostThatKeepsChangingTheListDoesNotDelayItsRetirement`.
+**Test.** `ContendedWithdrawalTest.withdrawalRetiresADelegationWhoseHostKeepsChangingItsList`.
 
 **Cost.** A removal that follows the shown record at once can be hidden, as before the fix of bug 234.

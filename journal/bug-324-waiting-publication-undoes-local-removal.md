@@ -8,6 +8,6 @@
 
 **Fix.** If a permission arrives at a publisher that has already signed, that publisher's narrower records since the call end it too.
 
-**Test.** `WideningAtServiceLimitTest.waitingPublicationDoesNotUndoALaterRemovalOnItsOwnRouter`.
+**Test.** `LocalRemovalAtServiceLimitTest`.
 
 **Cost.** None known.

@@ -59,17 +59,6 @@ class StandbyWithdrawalTest {
         assertRecordIsFound();
     }
 
-    @Test
-    void standbyPublicationWhoseRecordWasRejectedDoesNotWithdrawTheRecordOfThePrimary() {
-        assertThat(runCall(primary, Kind.UPDATE_PUBLICATION, false, NEVER)).isInstanceOf(PublishResult.Saved.class);
-        assertThat(runCall(standby, Kind.UPDATE_PUBLICATION, true, cluster.getMillis() - 1000))
-                .isInstanceOf(Failure.Rejected.class);
-
-        runCall(standby, Kind.WITHDRAW_PUBLICATION, true, NEVER);
-
-        assertRecordIsFound();
-    }
-
     private @Nullable PublishResult runCall(
             SimulatedServiceHost host, Kind kind, boolean isStandby, long entryExpiryMillis) {
         Call call =

@@ -25,8 +25,6 @@ class WideningAtServiceLimitTest {
     private static final int HOST_INDEX = 20;
 
     private Scheduler hostScheduler;
-    private PublisherTable table;
-    private ServiceIdentity recentService;
     private final SimulatedNetwork network = SimulatedNetwork.builder()
             .customizer(new NodeCustomizer() {
                 @Override
@@ -66,44 +64,25 @@ class WideningAtServiceLimitTest {
         assertThat(lookupAsClient()).as("lookup of the removed client").isInstanceOf(OperationResult.Rejected.class);
     }
 
-    @Test
-    void waitingPublicationDoesNotUndoALaterRemovalOnItsOwnRouter() {
-        startWideningAtServiceLimit();
-        network.advanceTime(20_000);
-        table.acquirePublisher(recentService);
-        table.closePublisher(recentService);
-        List<PublishResult> results = new ArrayList<>();
-
-        createPublisher().publishOnce(narrowRecord, ReaderPolicy.KEEP_RESTRICTION, results::add);
-        network.advanceTime(25_000);
-
-        assertThat(results).singleElement().isInstanceOf(PublishResult.Saved.class);
-        assertThat(lookupAsClient()).as("lookup of the removed client").isInstanceOf(OperationResult.Rejected.class);
-    }
-
     private ServicePublisher startWideningAtServiceLimit() {
         SimulatedRouter host = network.getRouter(HOST_INDEX);
-        table = new PublisherTable(host.getNode()::createPublisher, hostScheduler);
+        PublisherTable table = new PublisherTable(host.getNode()::createPublisher, hostScheduler);
         for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
-            recentService = network.createService();
+            ServiceIdentity recentService = network.createService();
             table.acquirePublisher(recentService);
             table.releasePublisher(recentService);
         }
-        ServicePublisher publisher = createPublisher();
-        List<PublishResult> results = new ArrayList<>();
-        publisher.keepAlive(wideRecord, HostRole.PRIMARY, ReaderPolicy.WIDEN, results::add);
-        assertThat(results).singleElement().isInstanceOf(Failure.Busy.class);
-        return publisher;
-    }
-
-    private ServicePublisher createPublisher() {
-        return new ServicePublisher(
+        ServicePublisher publisher = new ServicePublisher(
                 table,
-                network.getRouter(HOST_INDEX).getNode().getClock(),
+                host.getNode().getClock(),
                 network.getDefinition().parameters(),
                 new OperationMetrics(),
                 service,
                 PublicationObserver.NONE);
+        List<PublishResult> results = new ArrayList<>();
+        publisher.keepAlive(wideRecord, HostRole.PRIMARY, ReaderPolicy.WIDEN, results::add);
+        assertThat(results).singleElement().isInstanceOf(Failure.Busy.class);
+        return publisher;
     }
 
     private void publishOnOtherHost(ServiceRecord record) {

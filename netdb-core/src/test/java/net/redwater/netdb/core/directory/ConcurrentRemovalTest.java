@@ -2,7 +2,6 @@ package net.redwater.netdb.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -139,45 +138,6 @@ class ConcurrentRemovalTest extends HostingTestBase {
         assertSaved(firstHost.results.get(0));
         assertThat(findTunnelId()).isEqualTo(99);
         assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
-    }
-
-    @Test
-    void delegatedHostThatKeepsChangingTheListDoesNotDelayItsRetirement() {
-        Host delegatedHost = new Host(delegateKey());
-        Host owner = new Host(master);
-        assertSaved(delegatedHost.publishOnce(createRestrictedBody(1, 0)));
-        fixture.network.setDelayMillis(200);
-        List<OperationResult> withdrawals = new ArrayList<>();
-
-        for (int count = 0; count < 150; count++) {
-            if (count == 20) {
-                owner.publisher.withdraw(withdrawals::add);
-            }
-            delegatedHost.publisher.publishService(
-                    createRestrictedBody(2, count % 2), ReaderPolicy.WIDEN, delegatedHost.results::add);
-            fixture.advanceTime(100);
-        }
-
-        assertThat(withdrawals).singleElement().isInstanceOf(OperationResult.Saved.class);
-        assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
-    }
-
-    /** Without a live record, the two calls have no common version to tie at. */
-    @Test
-    @KnownIssue(bug = "234", failure = REMOVED_CLIENT)
-    void savedRemovalOutlastsAWithdrawalAfterALapse() {
-        createHosts(master);
-        publishFullList();
-        fixture.advanceTime(LIFETIME_MILLIS);
-        secondHost.dropRequests(RequestType.STORE);
-        secondHost.publisher.withdraw(secondHost.results::add);
-        assertSaved(firstHost.publishOnce(createRestrictedBody(2, 0, 2)));
-        secondHost.deliverAllRequests();
-        fixture.advanceTime(10_000);
-
-        secondHost.publishOnce(createRestrictedBody(99, 0, 1, 2));
-
-        assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
     }
 
     /** The retry must exceed the unsaved version, so it does not tie with the other host's change. */

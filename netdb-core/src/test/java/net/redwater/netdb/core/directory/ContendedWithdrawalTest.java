@@ -1,0 +1,62 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A master key withdraws a private service while another host publishes it. */
+class ContendedWithdrawalTest extends HostingTestBase {
+    private static final String WITHDRAWAL_RESULT = "result of the master key's withdrawal";
+    private static final String REMOVED_CLIENT = "tunnel that the removed client finds";
+
+    @Test
+    void withdrawalRetiresADelegationWhoseHostKeepsChangingItsList() {
+        Host delegatedHost = new Host(delegateKey());
+        Host masterHost = new Host(master);
+        delayDatagrams(masterHost, 200);
+        assertSaved(delegatedHost.publishOnce(createRestrictedBody(1, 0)));
+
+        masterHost.publisher.withdraw(masterHost.results::add);
+        for (int index = 0; masterHost.results.isEmpty(); index++) {
+            delegatedHost.publishOnce(
+                    index % 2 == 0 ? createRestrictedBody(2, 0, 1) : createRestrictedBody(2, 0), ReaderPolicy.WIDEN);
+            fixture.advanceTime(10);
+        }
+
+        assertThat(masterHost.results.get(0)).as(WITHDRAWAL_RESULT).isInstanceOf(OperationResult.Saved.class);
+        assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
+    }
+
+    @Test
+    @KnownIssue(bug = "322", failure = REMOVED_CLIENT)
+    void savedRemovalOutlastsTheWithdrawalOfAnExpiredRecord() {
+        Host removingHost = new Host(master);
+        Host withdrawingHost = new Host(master);
+        fixture.network.setDelayMillis(100);
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
+            assertSaved(withdrawingHost.publishOnce(createRestrictedBody(1, 0, 1), ReaderPolicy.WIDEN));
+            fixture.advanceTime(LIFETIME_MILLIS + 10_000);
+            removingHost.results.clear();
+            removingHost.startPublish(createRestrictedBody(2, 0));
+            fixture.advanceTime(delayMillis);
+            withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+            fixture.advanceTime(10_000);
+            assertSaved(removingHost.results.get(0));
+
+            withdrawingHost.publishOnce(createRestrictedBody(3, 0, 1));
+
+            assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+        }
+    }
+
+    /** Sets the one-way delay of the datagrams to and from {@code host}. All others take 10 ms. */
+    private void delayDatagrams(Host host, long delayMillis) {
+        Endpoint endpoint = host.router.contact.endpoint();
+        fixture.network.setDelayFunction(datagram ->
+                datagram.source().equals(endpoint) || datagram.destination().equals(endpoint) ? delayMillis : 10);
+    }
+}
