@@ -160,8 +160,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 scheduler.haveAllTunnelsResponded() && groups.senior().stream().noneMatch(tally::hasUnbackedClaim);
             case NONE -> false;
         };
-        boolean awaitsMissingReplicas = tally.isProvisional(groups) && !scheduler.haveAllTunnelsResponded();
-        if (sufficient && !awaitsMissingReplicas && tryFinishRead(groups, strength)) {
+        if (sufficient && !awaitsMissingReplicas(attempt, groups) && tryFinishRead(groups, strength)) {
             return true;
         }
         int previousProgress = progress;
@@ -218,6 +217,15 @@ final class LookupOperation implements AttemptScheduler.Operation {
             saveTimer.cancel();
             callback.accept(result);
         }
+    }
+
+    /** A further attempt takes a round trip, and as long again for a silent replica. It must leave half of the call to a publish that follows. */
+    private boolean awaitsMissingReplicas(Attempt attempt, ReplicaGroups groups) {
+        long responseMillis =
+                context.getMonotonicMillis() + 2 * attempt.tunnel().getRoundTripMillis();
+        return tally.isProvisional(groups)
+                && !scheduler.haveAllTunnelsResponded()
+                && responseMillis - startMillis <= AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2;
     }
 
     private OperationResult describeFailure(ReplicaGroups groups) {
