@@ -147,6 +147,7 @@ each decision; [docs](../docs) has the current ones.
 - [Keeping CI's result a function of the commit](intermittent-tests.md)
 - [Testing an upgrade on the files of release 0.1.0](upgrade-fixture.md)
 - [Random histories of the hosting code](hosting-model.md)
+- [Checks as strict as the promises](narrower-excuses.md)
 
 ## Bugs
 
@@ -213,7 +214,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 59: replacing the API token ended `--keep-alive` and `--watch`](bug-59-token-change-ends-streams.md)
 - [Bug 60: a publication never retried a local BUSY](bug-60-keep-alive-never-retries.md)
 - [Bug 61: a standby took over too late from short-lived entry points](bug-61-standby-margin.md)
-- [Bug 62: hosts superseded each other until their calls failed](bug-62-concurrent-publish-livelock.md)
+- [Bug 62: hosts superseded each other until their calls failed (partly fixed)](bug-62-concurrent-publish-livelock.md)
 - [Bug 63: `udp_advertise` was ignored without `reachability = "public"`](bug-63-advertised-endpoint-ignored.md)
 - [Bug 64: a founder without hairpinning failed publishes in a small network](bug-64-no-hairpinning.md)
 - [Bug 65: an advertised address that was assigned after the start was never used](bug-65-address-assigned-late.md)
@@ -297,3 +298,69 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 211: a lost floodfill stops the network after the recovery is taken out of the file](bug-211-removed-recovery-stops-network.md)
 - [Bug 212: an old recovery in the network file makes routers follow erased founders](bug-212-old-recovery-follows-erased-founders.md)
 - [Bug 213: a network never recovers if the founders and most later floodfills lose their disks](bug-213-erased-majority-never-recovers.md)
+- [Bug 220: an old recovery or a restored `state.db` lets founders with a kept record store form a second network](bug-220-old-recovery-disables-growth-check.md)
+- [Bug 221: a network never recovers if all floodfills lose only `state.db`](bug-221-lost-state-never-recovers.md)
+- [Bug 222: a watch of a router delivered the unchanged record at every lookup](bug-222-router-watch-repeats.md)
+- [Bug 223: a running router follows erased founders if later floodfills were erased with them](bug-223-erased-volunteers-confirm-founders-roster.md)
+- [Bug 230: a waiting standby's `Publication.withdraw` hides the primary's record](bug-230-standby-publication-withdraws.md)
+- [Bug 231: a replaced standby whose entry points have expired withdraws the primary's record](bug-231-expired-standby-withdraws.md)
+- [Bug 232: an update cancels the widening of a publication that waits at the limit on services](bug-232-waiting-publication-loses-widening.md)
+- [Bug 233: a publication that waits at the limit on services readmits a removed client](bug-233-waiting-publication-readmits-client.md)
+- [Bug 234: a master key's withdrawal hides the concurrent removal of a client (partly fixed)](bug-234-withdrawal-hides-removal.md)
+- [Bug 241: after `service_lifetime` is shortened, a floodfill with a new disk does not catch up](bug-241-shorter-lifetime-blocks-new-disk.md)
+- [Bug 242: one start with a mistyped `network_id` erases all retirements](bug-242-mistyped-network-id-erases-retirements.md)
+- [Bug 243: after a change of `rotation_period`, retired keys publish again](bug-243-migration-omits-retirements.md)
+- [Bug 250: a count of the table took `BUSY` for silence](bug-250-busy-counts-as-silence.md)
+- [Bug 251: founders that were restored to a time between two growths formed a second network](bug-251-founders-restored-between-growths.md)
+- [Bug 252: volunteers that missed the start of a split did not know its common table](bug-252-volunteer-misses-split-start.md)
+- [Bug 255: restored replicas gave stale answers after the last holder had returned](bug-255-stale-after-holders-return.md)
+- [Bug 256: a proof of a rollback that arrived after the catch-up had no effect](bug-256-late-proof-lost.md)
+- [Bug 257: a restore of most floodfills drops those that were admitted since (partly fixed)](bug-257-restore-drops-later-members.md)
+- [Bug 270: a store costs 1.76 records per replica, above its budget of 1.5 (open)](bug-270-bytes-per-store.md)
+- [Bug 271: a service's first publish fails behind a delay of 5 s (open)](bug-271-first-publish-on-a-slow-path.md)
+- [Bug 272: a store that paid more than the price had no better chance](bug-272-surplus-work-ignored.md)
+- [Bug 275: a hostile last relay that forwards only pings is never replaced](bug-275-last-relay-forwards-only-pings.md)
+- [Bug 276: another pool's probes postponed a service's tunnels after a partition](bug-276-probes-postpone-the-fallback.md)
+- [Bug 280: a standby displaced a live primary whose entry points lasted 3 s](bug-280-standby-displaces-short-lived-record.md)
+- [Bug 281: on a slow path, every withdrawal blocked the resume of a private service](bug-281-slow-withdrawal-blocks-resume.md)
+- [Bug 282: a private service's standby never took over after a lapse](bug-282-private-standby-after-lapse.md)
+- [Bug 283: the retry of a failed widening undid a removal](bug-283-widening-retry-undoes-removal.md)
+- [Bug 284: shortening and restoring `service_lifetime` revived a withdrawn or replaced record](bug-284-restored-lifetime-revives-record.md)
+- [Bug 285: a call with a second key fails the first key's pending call (open)](bug-285-second-key-fails-pending-call.md)
+- [Bug 286: a late result hid that a host's key was retired](bug-286-late-result-hides-retirement.md)
+- [Bug 290: a change behind a closing refusal was executed without a response](bug-290-request-behind-closing-refusal.md)
+- [Bug 291: an empty path meant the working directory](bug-291-empty-path.md)
+- [Bug 292: a client that closed its output got no response](bug-292-half-closed-client.md)
+- [Bug 300: erased founders without a fourth find relays later than 15 s after their restart (open)](bug-300-erased-founders-find-relays-late.md)
+- [Bug 310: after an upgrade, a start still fails on a full or nearly full disk](bug-310-checksums-on-full-disk.md)
+- [Bug 311: a `state.db` that 54e91ca0 migrated only in part loses all its rows](bug-311-null-checksums-deleted.md)
+- [Bug 312: after a downgrade, older options still win if the router starts before the floodfills](bug-312-options-without-lookup.md)
+- [Bug 313: after `service_lifetime` is shortened and hosts publish again, a floodfill with a new disk does not catch up](bug-313-replaced-record-blocks-new-disk.md)
+- [Bug 320: a standby whose first record was rejected withdrew the primary's record](bug-320-rejected-standby-withdraws.md)
+- [Bug 321: a delegated host's updates prevented its retirement](bug-321-updates-starve-withdrawal.md)
+- [Bug 322: after a lapse, a master key's withdrawal hides the concurrent removal of a client](bug-322-lapsed-withdrawal-hides-removal.md)
+- [Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE`](bug-323-slow-path-fails-removal.md)
+- [Bug 324: a publication that waited at the limit on services undid a later removal on its own router](bug-324-waiting-publication-undoes-local-removal.md)
+- [Bug 340: after a restart of the network with one floodfill down, first publishes fail on slow paths](bug-340-provisional-answers-fail-publishes.md)
+- [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
+- [Bug I-22: a restart under load does not recover beside a slow host](bug-I-22-restart-with-a-slow-host.md)
+- [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)
+- [Bug I-37: a key just below the hot rate failed its lookups for as long as the load lasted (partly fixed)](bug-I-37-proxies-keep-replicas-saturated.md)
+- [Bug I-39: a key's replicas restart with their disks while one is down, and its lookups fail (open)](bug-I-39-restart-with-a-missing-replica.md)
+- [Bug I-40: a sudden crowd on an unlisted key fails lookups (partly fixed)](bug-I-40-sudden-crowd.md)
+- [Bug I-41: calls fail after a partition heals on busy processors (open)](bug-I-41-healed-partition.md)
+- [Bug I-42: calls fail after a cold start under load (open)](bug-I-42-cold-start.md)
+- [Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity](bug-I-43-burst-on-a-paused-router.md)
+- [Bug I-44: `redwater.toml` failed 18 calls on 1,000 machines (open)](bug-I-44-redwater-failed-calls.md)
+- [Bug I-45: lookups failed after a partition, because the first new tunnel came too late](bug-I-45-first-tunnel-after-a-partition.md)
+- [Bug I-46: lookups that begin after a surge end `BUSY` (open)](bug-I-46-busy-after-a-surge.md)
+- [Bug I-47: about 1 random scenario in 10,000 failed a call](bug-I-47-open-seeds.md)
+- [Bug I-48: a call took over 10 s when its router's loop was stalled](bug-I-48-late-calls.md)
+- [Bug I-49: publishes failed in the smallest network while its routers lagged](bug-I-49-smallest-network-with-lag.md)
+- [Bug I-50: lookups failed behind hostile or refusing first hops](bug-I-50-hostile-and-refusing-relays.md)
+- [Bugs I-53 to I-57: calls that end `UNAVAILABLE` because success could be wrong (open)](bug-I-53-refusals-that-safety-requires.md)
+- [Bug I-58: an erased replica gets no records until it reaches the founders](bug-I-58-erased-replica-needs-founders.md)
+- [Bug I-79: far beyond the capacity, the median success takes over a second (open)](bug-I-79-median-beyond-the-capacity.md)
+- [Bug I-80: a shared lookup gave up early, and lookups are slow after a surge (partly fixed)](bug-I-80-latency-after-a-surge.md)
+- [Bug I-81: floods take bandwidth from long bursts of lookups (open)](bug-I-81-floods-displace-lookups.md)
+- [Bug I-84: a slow uplink's queue exceeds its target with some seeds](bug-I-84-uplink-queue.md)

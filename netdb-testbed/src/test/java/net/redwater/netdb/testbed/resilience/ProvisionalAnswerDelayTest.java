@@ -1,8 +1,11 @@
 package net.redwater.netdb.testbed.resilience;
 
-import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
@@ -20,11 +23,15 @@ class ProvisionalAnswerDelayTest {
                 .start();
         List<SimulatedRouter> floodfills = network.getRouters().subList(0, FLOODFILL_COUNT);
         floodfills.forEach(SimulatedRouter::crash);
+        network.advanceTime(3000);
         floodfills.subList(1, FLOODFILL_COUNT).forEach(SimulatedRouter::start);
         network.advanceTime(20_000);
 
         for (int index = 0; index < 4; index++) {
-            assertSaved(network.getRouter(FLOODFILL_COUNT + index), network.createService(), network.createRecord());
+            Publisher publisher = network.getRouter(FLOODFILL_COUNT + index).getPublisher(network.createService());
+            OperationResult result = network.awaitResult(callback ->
+                    publisher.publishService(network.createRecord(), ReaderPolicy.KEEP_RESTRICTION, callback));
+            assertThat(result).isInstanceOf(OperationResult.Saved.class);
         }
     }
 }
