@@ -331,6 +331,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 290: a change behind a closing refusal was executed without a response](bug-290-request-behind-closing-refusal.md)
 - [Bug 291: an empty path meant the working directory](bug-291-empty-path.md)
 - [Bug 292: a client that closed its output got no response](bug-292-half-closed-client.md)
+- [Bug 293: a damaged lifetime in `state.db` hung a floodfill](bug-293-damaged-lifetime-hangs-floodfill.md)
 - [Bug 300: erased founders without a fourth find relays later than 15 s after their restart (open)](bug-300-erased-founders-find-relays-late.md)
 - [Bug 310: after an upgrade, a start still fails on a full or nearly full disk](bug-310-checksums-on-full-disk.md)
 - [Bug 311: a `state.db` that 54e91ca0 migrated only in part loses all its rows](bug-311-null-checksums-deleted.md)

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -129,7 +130,11 @@ final class SettingsHistory {
         maxRouterLifetimeMillis = parameters.routerLifetimeMillis();
     }
 
+    /** No valid record has a longer lifetime than {@link RecordValidator} allows, so such a value is damage. Each of its epochs would cost a hash per record. */
     private void raiseLifetime(RecordType type, long lifetimeMillis) {
+        if (lifetimeMillis > parameters.getLifetimeMillis(type) + RecordValidator.MAX_LIFETIME_EXCESS_MILLIS) {
+            return;
+        }
         if (type == RecordType.SERVICE) {
             maxServiceLifetimeMillis = Math.max(maxServiceLifetimeMillis, lifetimeMillis);
         } else {

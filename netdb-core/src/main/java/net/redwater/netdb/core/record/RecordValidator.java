@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The one definition of a valid record, shared by floodfills and clients. */
 public final class RecordValidator {
     /** By how much an earlier network file's lifetime may exceed the current one. It keeps every accepted expiry a valid date. */
-    private static final long MAX_LIFETIME_EXCESS_MILLIS = Duration.ofDays(365).toMillis();
+    public static final long MAX_LIFETIME_EXCESS_MILLIS = Duration.ofDays(365).toMillis();
 
     private final CryptoSuite crypto;
     private final Clock clock;
