@@ -503,3 +503,27 @@ The fixes of the bugs 1, 10 to 13, 17, 29, 33, 35, 37, 45, 52, 62, 69, 103, 105,
 
 **The reviewer widened one estimate after a failing seed.** Since removals need an agreement, seed 1000191 reported 37 violations. 4 of 13 floodfills and 2 volunteers were cut off, and the admission made them
 6 of 16, which blocks removals (R15). The checker ignored admissions during an outage, and took the 4 for removed. The printed tables had 16 members, except for 12 on 3 routers for about 40 s. It now counts such volunteers from their earliest admission.
+
+## A second reading, up to `8805c965`
+
+These verdicts are from reading, by a model that wrote none of the changes. It ran no test.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `RemovalEstimator.addMassOutageAfterAdmissions` | Needed, but **too wide** | A silent third blocks removals. But a candidate is listed 60 s before its activation only if it still answers, and the estimate also counts one that was silent by then, as `classifyPeriod` already did. It also counts members that were certainly removed before the admission, and no volunteer that answers. No test has these limits. A removed member then counts as a faulty replica, which excuses failed calls and, beside a hostile replica, a wrong answer (`couldLiarsHide`). |
+| `mayBeRetained`, now `listRemovalInterruptions` | Narrower than before | It follows from the table of 3 and the cut-off. It still retains every opted-out member, since it cannot tell which stay, and ignores an admission until the next outage begins or ends. |
+| `HostingOracle`, `ReaderOracle` | Stricter | Each excuse is a subset of the former one. A readmitted client is still excused if either host had a fault, or beside a third signature, another key or a lapsed record. So the model **cannot find further bugs like 38 and 322** there. |
+| `OutdatedTableTest`; `ConcurrentCallsTest`'s restricted publishes; `SharedLookupTest`; `FailedCallsTest`; `TunnelUpkeepTest`; `ExplorationRegressionTest` | Stricter | They add assertions or seeds, and lose none. |
+| The first tests of bugs 320 to 322 and 324, replaced by a tester's | As strict | Same assertions on other schedules. That of 321 no longer has overlapping updates. |
+| `ProvisionalAnswerDelayTest`; `PublisherTableTest` | As strict | Same assertions. The first now includes the lookup before a publish, and restarts 3 s later. The second follows a signature. |
+| `ConcurrentCallsTest`'s withdrawals, split in two | **Weaker** | The fix of bug 234 forces a second signature, but nothing limits further ones for a live private record. That test is back in the form that passed without its fix. The test with a lapsed record has not been run without that fix. |
+| `recordThatWinsATieWithANarrowerOneIsNotReportedAsRejected` | **Weaker** for the narrower call | Its tie-breaker must be dropped to keep the tie, but any result of that call now passes. The wider call's assertions, and both outcomes of the tie, remain. |
+| `blockedStandbyResumesWhenARecordConfirmsItsList` | As strict | It must lose the retirement too (bug 282). A new test has a lapse with the retirement kept. |
+| `AttemptQueueTest`, a short backlog | Same values, narrower workload | Responses now also have no round trip, and one new test covers paced permits. Behind a long backlog, only a refusal of the whole window is tested. |
+| `HostileRelayTest`, 3 of 20 seeds | **Weaker** for the ranking, stricter for lookups | A failure rate of 10% passes with a probability of 87%, instead of 66%. Seeds 1 to 4 may now fail that check. Every lookup must be `FOUND`. |
+| `ToleratedClockErrorTest`, floodfills that are ahead | An addition | Its routers are right before the correction, so only the other test shows that they follow one. |
+| Limits restored as expected failures: 270, 271, I-79, I-80 | Accepted | No passing assertion is looser, and the limit of 2% now holds at 3.5 times the load too. The original limits are still missed. |
+| `floodsDoNotDisplaceLongBurstsOfLookups` (I-81) | **Weaker** than the deleted test | That also required 3% of the uplink for floods, and neither replacement notices if floods get nothing. With bursts of 600 ms no passing test bounds the lookups, so a further loss goes unnoticed. |
+| `congestedRelaysRefuseBuildsBeforeLookups` | **Weaker** than the test before `cb87c8bf` | It counts a response without replies as a successful lookup, and any incomplete build as refused. It requires neither one reply nor `relay_builds_refused`. |
+| `ClientTest`, a longer lifetime (bug 100) | Accepted | The old `REJECTED` was the bug. The new test requires `UNAVAILABLE` from exactly the current lifetime, and `FloodfillTest` still requires the refusal of 1 ms more. |
+| `InvalidAttachmentTest` | Stricter | `LARGE, LARGE` is the old case with its assertion, and 6 cases are new. |
