@@ -1,6 +1,6 @@
 # Bug 284: shortening and restoring `service_lifetime` revived a withdrawn or replaced record
 
-**Found by** a model tester, as a lead, and again by the model tester "operator3" as its bug 240: on router processes, 4 and 2 of 12 withdrawn services were `FOUND` in two runs.
+**Found by** a model tester, as a lead, and again by another as bug 240: on router processes, 4 and 2 of 12 withdrawn services were `FOUND` in two runs.
 
 **How it showed.** A record of 11 minutes was withdrawn or replaced under a lifetime of 1 minute. After the return to 11 minutes, lookups found it again.
 

@@ -1,6 +1,6 @@
 # Bug 321: a delegated host's updates prevented its retirement
 
-**Found by** the model tester "check-services3", on router processes. The fix of [bug 234](bug-234-withdrawal-hides-removal.md) caused it.
+**Found by** a model tester, on router processes. The fix of [bug 234](bug-234-withdrawal-hides-removal.md) caused it.
 
 **How it showed.** A delegated host kept changing a private service's list. Behind a path of 400 ms, 3 of 3 withdrawals by the master key were `UNAVAILABLE`, and the key stayed valid.
 

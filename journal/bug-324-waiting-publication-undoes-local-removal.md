@@ -1,6 +1,6 @@
 # Bug 324: a publication that waited at the limit on services undid a later removal on its own router
 
-**Found by** the model tester "check-services3", on separate processes, as a gap in the fix of [bug 233](bug-233-waiting-publication-readmits-client.md).
+**Found by** a model tester, on separate processes, as a gap in the fix of [bug 233](bug-233-waiting-publication-readmits-client.md).
 
 **How it showed.** A publication with `ReaderPolicy.WIDEN` was `Busy`. A single publish on the same router then removed a client. The publication's retry readmitted it in 2 of 2 runs.
 
