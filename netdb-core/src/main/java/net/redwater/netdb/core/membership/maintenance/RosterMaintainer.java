@@ -260,8 +260,10 @@ public final class RosterMaintainer {
         boolean fresh = local.isFresh() && !local.isRemovalPossible();
         partitionRecovery.reviewVetoes(delta);
         previousPollChanges = new HashSet<>(fresh ? delta.changes() : List.of());
+        // An entry that is not established may be from this slot, which the voters handle up to a clock skew later.
         long missedRemovalCount = previousPollChanges.stream()
                 .filter(change -> change.member() == null && !repeatedChanges.contains(change))
+                .filter(change -> local.getTable().findFloodfill(change.position()) != null)
                 .count();
         if (2 * missedRemovalCount >= ReplicaGroups.GROUP_SIZE
                 && MIN_SIDE_DIVISOR * missedRemovalCount >= local.getRoster().size()) {
