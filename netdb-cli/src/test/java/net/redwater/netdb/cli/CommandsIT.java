@@ -17,6 +17,7 @@ import net.redwater.netdb.cli.api.ServiceRecordOptions;
 import net.redwater.netdb.cli.devnet.DevnetLayout;
 import net.redwater.netdb.cli.router.NetworkOptions;
 import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.CallTimeout;
@@ -143,6 +144,25 @@ final class CommandsIT {
         runCommand("publish", "--data-dir", publisher, "--key", stolenKey, "--entry-point", entryPoint + 4)
                 .assertBadInput("newer delegation");
         service.assertLookupReturns(publisher, saved);
+    }
+
+    @Test
+    void singlePublishListsTheTimeAtWhichADurationEnds() throws Exception {
+        TestService service = TestService.create(directory);
+
+        JsonNode saved = runJsonCommand(
+                "publish",
+                "--data-dir",
+                publisher,
+                "--key",
+                service.keyFile(),
+                "--entry-point",
+                TestService.GATEWAY + ":1@5m");
+
+        Instant publishTime = Instant.parse(saved.get("expires_at").asText())
+                .minusMillis(NetworkParameters.createDefault(0).serviceLifetimeMillis());
+        assertThat(Instant.parse(saved.at("/entry_points/0/expires_at").asText()))
+                .isEqualTo(publishTime.plusSeconds(5 * 60));
     }
 
     @Test

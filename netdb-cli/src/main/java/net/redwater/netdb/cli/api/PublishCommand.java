@@ -2,7 +2,6 @@ package net.redwater.netdb.cli.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
@@ -37,7 +36,7 @@ public final class PublishCommand implements Callable<Integer> {
         if (record.isStandby() && !keepAlive) {
             throw new IllegalArgumentException("--standby needs --keep-alive, or 'netdb service register'");
         }
-        ObjectNode request = record.toRequest(keepAlive);
+        ObjectNode request = record.toRequest();
         if (!keepAlive) {
             return ResultPrinter.reportResult(
                     output, dataDirectory.createApiClient().publishRecord(request, timeout.getTimeout()));
@@ -45,10 +44,6 @@ public final class PublishCommand implements Callable<Integer> {
         timeout.requireAbsent("--keep-alive");
         Reconnector.streamForever(dataDirectory::createApiClient, output::printProgress, api -> {
             api.streamPublication(request, result -> {
-                if (List.of("SAVED", "STANDBY").contains(result.path("status").asText())) {
-                    // After a reconnection, the permission could readmit a client that has been removed since.
-                    request.remove("widen_readers");
-                }
                 try {
                     ResultPrinter.reportResult(output, result);
                 } catch (OutputException exception) {
@@ -56,6 +51,8 @@ public final class PublishCommand implements Callable<Integer> {
                     output.printProgress("Still publishing, but " + exception.getMessage() + ".");
                 }
             });
+            // A reconnection is a new call, whose permission could readmit a client that has been removed since.
+            request.remove("widen_readers");
             output.printProgress(
                     "Lost the connection to the router; the record expires unless it returns. Reconnecting.");
         });

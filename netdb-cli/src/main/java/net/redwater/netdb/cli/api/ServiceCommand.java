@@ -21,7 +21,7 @@ public final class ServiceCommand {
             @Mixin TimeoutOption timeout,
             @Mixin Output output)
             throws IOException {
-        JsonNode request = record.toRequest(true);
+        JsonNode request = record.toRequest();
         return ResultPrinter.reportResult(
                 output, dataDirectory.createApiClient().registerService(request, timeout.getTimeout()));
     }

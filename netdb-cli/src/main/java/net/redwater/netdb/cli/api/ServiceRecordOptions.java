@@ -80,10 +80,11 @@ public final class ServiceRecordOptions {
                 return new EntryPoint(gateway, tunnelId, Instant.parse(text).toEpochMilli());
             }
             long lifetimeMillis = Durations.parseMillis(text);
+            // A duration of 0 becomes a time that has passed by every clock.
             return new EntryPoint(
                     gateway,
                     tunnelId,
-                    lifetimeMillis == 0 ? System.currentTimeMillis() : EntryPoint.RECORD_EXPIRY,
+                    lifetimeMillis == 0 ? Instant.EPOCH.toEpochMilli() : EntryPoint.RECORD_EXPIRY,
                     lifetimeMillis);
         } catch (DateTimeParseException | ArithmeticException exception) {
             throw new IllegalArgumentException(
@@ -117,15 +118,12 @@ public final class ServiceRecordOptions {
         return request;
     }
 
-    /** Unless the record {@code isRepublished}, its durations become times, which the result then lists. */
-    ObjectNode toRequest(boolean isRepublished) throws IOException {
+    ObjectNode toRequest() throws IOException {
         ServiceRecord record = new ServiceRecord(
                 entryPoints,
                 OptionTexts.parseOptions("--option", optionTexts),
                 clientsFile == null ? null : ClientKeyFile.readPublicKeys(clientsFile));
-        ObjectNode request = createRequest(
-                        key.getKeyFile(), isRepublished ? record : record.resolveLifetimes(System.currentTimeMillis()))
-                .put("widen_readers", widenReaders);
+        ObjectNode request = createRequest(key.getKeyFile(), record).put("widen_readers", widenReaders);
         return standby == null ? request : request.put("standby", standby);
     }
 

@@ -71,6 +71,14 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, Optional<H
         return ResultJson.encodePublish(result, identity.address(), published);
     }
 
+    /** The record of a single publish is not renewed, so a saved result lists the time at which each duration ends. */
+    ObjectNode encodeSingleResult(PublishResult result) {
+        ServiceRecord resolved = result instanceof PublishResult.Saved saved
+                ? record.resolveLifetimes(saved.publishedAt().toEpochMilli())
+                : record;
+        return new PublishRequest(identity, resolved, role, policy).encodeResult(result);
+    }
+
     private static boolean parseFlag(JsonNode root, String name) {
         return root.hasNonNull(name)
                 && requireType(root.path(name), name, JsonNodeType.BOOLEAN).booleanValue();

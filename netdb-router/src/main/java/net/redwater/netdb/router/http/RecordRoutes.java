@@ -58,7 +58,7 @@ record RecordRoutes(Router router, NamedClients clients) {
                     "standby is true, but only /v1/services and /v1/publications keep watching the record");
         }
         return router.publishOnce(publish.identity(), publish.record(), publish.policy(), request.parseTimeout())
-                .thenApply(publish::encodeResult)
+                .thenApply(publish::encodeSingleResult)
                 .thenApply(ResultJson::toResponse);
     }
 
