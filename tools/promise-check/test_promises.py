@@ -137,6 +137,12 @@ class PromisesTest(unittest.TestCase):
         self.history.snapshots[1] = create_snapshot(6, 8)
         self.assert_failed_checks()
 
+    @unittest.expectedFailure  # Known issue I-74.
+    def test_store_that_is_never_read_is_no_holder(self) -> None:
+        self.history.snapshots = [create_snapshot(5, 4)]
+        self.history.snapshots[0].stores[7] = None
+        self.assert_failed_checks(promises.check_quorum_holds_save)
+
     def test_store_that_was_down_during_the_publish_is_no_holder(self) -> None:
         self.history.snapshots = [create_snapshot(5, 4)]
         self.history.faults = [Fault(7, "kill_empty", 2.5, 4)]
@@ -174,6 +180,12 @@ class PromisesTest(unittest.TestCase):
         self.history.faults = [Fault(9, "kill_kept", 4, 10.5)]
         self.assert_failed_checks()
         self.history.faults[0].end_time = 9.5
+        self.assert_failed_checks(promises.check_saved_is_found)
+
+    @unittest.expectedFailure  # Known issue I-75.
+    def test_reader_must_succeed_once_its_pause_has_ended(self) -> None:
+        self.history.lookups = [Operation(9, "key", 10, 11, "UNAVAILABLE")]
+        self.history.faults = [Fault(9, "pause", 4, 6)]
         self.assert_failed_checks(promises.check_saved_is_found)
 
     def test_version_rollback_of_router_record_fails(self) -> None:

@@ -14,6 +14,7 @@ import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class JoinTest {
@@ -193,6 +194,19 @@ class JoinTest {
                 IntStream.range(0, 16)
                         .forEach(index -> cluster.addRouter().start().optIn());
                 cluster.waitForAgreement(tableSize, ESTABLISHMENT_MILLIS + 10_000);
+            }
+        });
+    }
+
+    @Test
+    @KnownIssue(bug = "31", failure = "entry after the return")
+    void removedFloodfillReturnsWithItsAgeAfterMostOthersHaveLostTheirDisks() {
+        assertReturnsWithItsAge(establishFloodfill(), () -> {
+            for (MembershipRouter founder : cluster.getRouters(0, 6)) {
+                founder.crash();
+                founder.getHost().getStorage().eraseTables();
+                founder.start().optIn();
+                cluster.waitForAgreement(8, 60_000);
             }
         });
     }

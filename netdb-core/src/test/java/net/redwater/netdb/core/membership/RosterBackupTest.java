@@ -110,11 +110,7 @@ class RosterBackupTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void foundersWhoseDisksWereReplacedInTurnRefuseAnObsoleteBackup(int replacedCount) {
-        admitVolunteers(3, 6);
-        for (int index = 3; index < 6; index++) {
-            cluster.getRouter(index).crash();
-            cluster.waitForAgreement(8 - index, 110_000);
-        }
+        growAndShrinkToFounders(6);
         for (MembershipRouter founder : founders.subList(0, replacedCount)) {
             cluster.advanceTime(30_000);
             eraseRouter(founder);
@@ -128,6 +124,31 @@ class RosterBackupTest {
                 router -> assertThat(founders)
                         .allMatch(founder -> founder.getMembership().isWritable()));
         assertThat(getBackups()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(bug = "144", failure = "founders that can save")
+    void foundersThatLoseTheirDisksTogetherRefuseAnObsoleteBackup() {
+        growAndShrinkToFounders(9);
+        cluster.advanceTime(30_000);
+        founders.forEach(RosterBackupTest::eraseRouter);
+        cluster.advanceTime(30_000);
+        assertThat(founders).allMatch(founder -> founder.getMembership().isWritable());
+
+        holder.restart();
+        cluster.advanceTime(120_000);
+
+        assertThat(founders)
+                .as("founders that can save")
+                .allMatch(founder -> founder.getMembership().isWritable());
+    }
+
+    private void growAndShrinkToFounders(int tableSize) {
+        admitVolunteers(3, tableSize);
+        for (int index = 3; index < tableSize; index++) {
+            cluster.getRouter(index).crash();
+            cluster.waitForAgreement(tableSize + 2 - index, 110_000);
+        }
     }
 
     @Test

@@ -99,7 +99,7 @@ final class AnswerChecker {
     }
 
     /**
-     * Returns whether a replica was hostile, from {@code save} to {@code operation}, at a time when the brief promises nothing: a third of
+     * Returns whether a replica was hostile, from {@code save} to {@code operation}, at a time when promise 1 does not apply: a third of
      * the closest were faulty, or the router of one of the two calls was cut off during it.
      */
     private boolean couldLiarsHide(Operation save, ReplicaSet replicas, Operation operation) {

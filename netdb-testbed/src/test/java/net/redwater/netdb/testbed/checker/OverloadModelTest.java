@@ -8,6 +8,7 @@ import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.ExcusedCounts;
 import net.redwater.netdb.testbed.report.FindingKind;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,6 +146,24 @@ class OverloadModelTest {
         assertCounts(excused ? 1 : 0, excused ? 0 : 1);
         assertThat(run.checkHistory(0).getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR))
                 .isEqualTo(excused ? 0 : 1);
+    }
+
+    @Test
+    @KnownIssue(bug = "I-71", failure = "violations of the starved key")
+    void rejectsBusyForEveryLookupOfOneKeyWhileOtherKeysAreAnswered() {
+        run.setSurge(20, 320, 3);
+        run.addProcessorLoad(0, 20, 30);
+        run.addProcessorLoad(20, 320, 100);
+        for (int second = 0; second < 1000; second++) {
+            run.addLookup(KeyId.ofMissing(0), second, second + 0.5, NOT_FOUND);
+            if (second >= 20 && second < 320) {
+                run.addLookup(KeyId.ofService(0), second, second + 0.6, BUSY);
+            }
+        }
+
+        assertThat(run.countFindings(FindingKind.PROMISE_1))
+                .as("violations of the starved key")
+                .isPositive();
     }
 
     @Test

@@ -14,6 +14,7 @@ import net.redwater.netdb.testbed.scenario.ProcessorSettings;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedNetworkBuilder;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,21 +56,53 @@ class LookupBurstTest {
     /** A record's verification takes 1 ms, as in a cold JVM with half of a core, so the burst needs 4 s of the origin's processor. */
     @Test
     void burstIsFoundOnASlowProcessorJustAfterItsStart() {
+        List<OperationResult.Status> statuses = startBurstOnNewRouter(500);
+        network.advanceTime(10_000);
+
+        assertThat(Collections.frequency(statuses, OperationResult.Status.FOUND))
+                .isEqualTo(BURST_COUNT);
+    }
+
+    /** A record's verification takes 0.5 ms, as in a cold JVM, so the burst needs all of the 2 s for which the origin runs. */
+    @Test
+    @KnownIssue(bug = "I-43", failure = "records found with a fifth of a core")
+    void burstIsFoundOnAFifthOfACore() {
+        List<OperationResult.Status> statuses = startBurstOnNewRouter(250);
+        for (int periodIndex = 0; periodIndex < 100; periodIndex++) {
+            origin.setPaused(true);
+            network.advanceTime(80);
+            origin.setPaused(false);
+            network.advanceTime(20);
+        }
+
+        assertThat(statuses).hasSize(BURST_COUNT).contains(OperationResult.Status.FOUND);
+        assertThat(Collections.frequency(statuses, OperationResult.Status.FOUND))
+                .as("records found with a fifth of a core")
+                .isEqualTo(BURST_COUNT);
+    }
+
+    /** Returns the list that collects the results. A verification costs twice {@code keyAgreementMicros}. */
+    private List<OperationResult.Status> startBurstOnNewRouter(int keyAgreementMicros) {
         ProcessorSettings defaults = ProcessorSettings.DEFAULT;
         startNetwork(SimulatedNetwork.builder()
                 .linkRttMillis(80, 80)
                 .processor(new ProcessorSettings(
-                        defaults.hostCount(), 15, 500, 1, 1, 1, false, defaults.steal(), defaults.impairments())));
+                        defaults.hostCount(),
+                        15,
+                        keyAgreementMicros,
+                        1,
+                        1,
+                        1,
+                        false,
+                        defaults.steal(),
+                        defaults.impairments())));
         List<ServiceIdentity> services = publishServices();
         origin.start();
 
         List<OperationResult.Status> statuses = new ArrayList<>();
         services.forEach(
                 service -> origin.getClient().lookup(service.address(), result -> statuses.add(result.getStatus())));
-        network.advanceTime(10_000);
-
-        assertThat(Collections.frequency(statuses, OperationResult.Status.FOUND))
-                .isEqualTo(BURST_COUNT);
+        return statuses;
     }
 
     private void startNetwork(SimulatedNetworkBuilder builder) {

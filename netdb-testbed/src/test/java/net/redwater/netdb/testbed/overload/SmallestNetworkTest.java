@@ -2,7 +2,11 @@ package net.redwater.netdb.testbed.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -10,6 +14,8 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,13 +28,11 @@ class SmallestNetworkTest {
     @ValueSource(longs = {1000, 5000})
     void callsSucceedWhileEachRouterLagsForAQuarterOfTheTime(long periodMillis) {
         for (long seed = 1; seed <= 100; seed++) {
-            SimulatedNetwork network = SimulatedNetwork.builder()
-                    .seed(seed)
-                    .floodfillCount(ROUTER_COUNT - 1)
-                    .relayCount(1)
-                    .linkRttMillis(1, 2)
-                    .customizer(new LagInjector(seed, periodMillis))
-                    .start();
+            long runSeed = seed;
+            SimulatedNetwork network = startNetwork(seed, (routerIndex, timeMillis) -> {
+                long periodSeed = runSeed * 1_000_003 + routerIndex * 7_919_000L + timeMillis / periodMillis;
+                return new SplittableRandom(periodSeed).nextInt(4) == 0 ? LAG_MILLIS : 0;
+            });
             for (int routerIndex = ROUTER_COUNT - 1; routerIndex >= 0; routerIndex--) {
                 ServiceIdentity service = network.createService();
                 assertThat(network.getRouter(routerIndex).publish(service, network.createRecord()))
@@ -41,8 +45,39 @@ class SmallestNetworkTest {
         }
     }
 
-    /** Makes each router report a timer lag in a random quarter of all periods. */
-    private record LagInjector(long seed, long periodMillis) implements NodeCustomizer {
+    /** About 3 in 10 of these publishes fail, with every seed. */
+    @Test
+    @KnownIssue(bug = "I-49", failure = "publishes among lagging routers")
+    void publishesSucceedWhileTheRoutersLagInTurn() {
+        AtomicBoolean lagging = new AtomicBoolean();
+        SimulatedNetwork network = startNetwork(
+                1,
+                (routerIndex, timeMillis) ->
+                        lagging.get() && timeMillis / 5000 % ROUTER_COUNT == routerIndex ? 300 : 0);
+        lagging.set(true);
+
+        List<OperationResult.Status> statuses = IntStream.range(0, 60)
+                .mapToObj(index -> network.getRouter(index % ROUTER_COUNT)
+                        .publish(network.createService(), network.createRecord())
+                        .getStatus())
+                .toList();
+
+        assertThat(statuses).isSubsetOf(OperationResult.Status.SAVED, OperationResult.Status.BUSY);
+        assertThat(statuses).as("publishes among lagging routers").containsOnly(OperationResult.Status.SAVED);
+    }
+
+    private static SimulatedNetwork startNetwork(long seed, LongBinaryOperator lagFunction) {
+        return SimulatedNetwork.builder()
+                .seed(seed)
+                .floodfillCount(ROUTER_COUNT - 1)
+                .relayCount(1)
+                .linkRttMillis(1, 2)
+                .customizer(new LagInjector(lagFunction))
+                .start();
+    }
+
+    /** Makes each router report the timer lag that {@code lagFunction} gives for its index and monotonic time, both times in ms. */
+    private record LagInjector(LongBinaryOperator lagFunction) implements NodeCustomizer {
         @Override
         public Environment customizeEnvironment(int routerIndex, Environment host) {
             Scheduler scheduler = new Scheduler() {
@@ -53,9 +88,7 @@ class SmallestNetworkTest {
 
                 @Override
                 public long getLagMillis() {
-                    long periodIndex = host.clock().getMonotonicMillis() / periodMillis;
-                    long periodSeed = seed * 1_000_003 + routerIndex * 7_919_000L + periodIndex;
-                    return new SplittableRandom(periodSeed).nextInt(4) == 0 ? LAG_MILLIS : 0;
+                    return lagFunction.applyAsLong(routerIndex, host.clock().getMonotonicMillis());
                 }
             };
             return new Environment(

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Calls that must not spend their time on a backoff, or on a result that will be discarded. */
@@ -64,6 +65,26 @@ class CallDeadlineTest {
 
         long steppedMillis = measureLookupMillis(network, reader, service, () -> reader.stepClock(-50_000));
         assertThat(steppedMillis).isLessThan(OPERATION_TIMEOUT_MILLIS);
+    }
+
+    @Test
+    @KnownIssue(bug = "I-48", failure = "time until the result")
+    void lookupEndsInTimeAlthoughItsProcessIsPausedAtTheDeadline() {
+        SimulatedNetwork network = SimulatedNetwork.builder().start();
+        SimulatedRouter reader = network.getRouter(20);
+        long startMillis = network.getTimeMillis();
+
+        List<Long> endTimesMillis = new ArrayList<>();
+        reader.getClient()
+                .lookup(network.createService().address(), result -> endTimesMillis.add(reader.getTimeMillis()));
+        reader.setPaused(true);
+        network.advanceTime(OPERATION_TIMEOUT_MILLIS + 1000);
+        reader.setPaused(false);
+        network.runUntil(() -> !endTimesMillis.isEmpty(), OPERATION_TIMEOUT_MILLIS);
+
+        assertThat(endTimesMillis.get(0) - startMillis)
+                .as("time until the result")
+                .isLessThanOrEqualTo(OPERATION_TIMEOUT_MILLIS);
     }
 
     /** Returns the virtual duration of a successful lookup, during which {@code fault} runs at 100 ms. */

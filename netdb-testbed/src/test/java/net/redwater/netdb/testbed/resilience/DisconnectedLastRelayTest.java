@@ -38,6 +38,7 @@ class DisconnectedLastRelayTest {
     private final Set<Integer> faultyIndexes = new HashSet<>();
     private final List<TunnelPool> pools = new ArrayList<>();
     private int maxForwardedBytes;
+    private int reachableFloodfillCount;
 
     @Test
     void publishesSucceedWhileAMinorityOfTheRelaysReachesNoFloodfill() {
@@ -73,6 +74,14 @@ class DisconnectedLastRelayTest {
     @KnownIssue(bug = "275", failure = "lookup through faulty last relays")
     void lookupSucceedsAlthoughAllTunnelsEndAtRelaysThatForwardOnlyPings() {
         maxForwardedBytes = MAX_PING_DATAGRAM_BYTES;
+        assertThatLookupSurvivesFaultyLastRelays();
+    }
+
+    /** Every ping of 8 floodfills includes one of the 3, which are no quorum. */
+    @Test
+    @KnownIssue(bug = "82", failure = "lookup through faulty last relays")
+    void lookupSucceedsAlthoughAllTunnelsEndAtRelaysThatReachThreeFloodfills() {
+        reachableFloodfillCount = 3;
         assertThatLookupSurvivesFaultyLastRelays();
     }
 
@@ -139,7 +148,7 @@ class DisconnectedLastRelayTest {
     private void disconnectRelays(SimulatedNetwork network, List<SimulatedRouter> relays) {
         relays.forEach(relay -> faultyIndexes.add(relay.getIndex()));
         network.getRouters()
-                .subList(0, FLOODFILL_COUNT)
+                .subList(reachableFloodfillCount, FLOODFILL_COUNT)
                 .forEach(floodfill ->
                         unreachableEndpoints.add(floodfill.getContact().endpoint()));
     }

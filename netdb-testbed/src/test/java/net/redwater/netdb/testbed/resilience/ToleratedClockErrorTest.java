@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,35 @@ class ToleratedClockErrorTest {
         if (answer instanceof OperationResult.Found found) {
             assertThat(found.record().getStamp())
                     .isEqualTo(result.getServedRecord().getStamp());
+        }
+    }
+
+    /** The 8 seniors are ahead, but publishers follow only three quarters of their peers. Over a quarter of these publishes are rejected, with every seed. */
+    @Test
+    @KnownIssue(bug = "I-47", failure = "publish with a lifetime below the clocks' difference")
+    void validPublishIsNotRejectedIfClocksDifferByMoreThanItsLifetime() {
+        NetworkParameters defaults = network.getDefinition().parameters();
+        SimulatedNetwork shortLivedNetwork = SimulatedNetwork.builder()
+                .floodfillCount(12)
+                .parameters(new NetworkParameters(
+                        defaults.networkId(),
+                        defaults.probationMillis(),
+                        22_000,
+                        defaults.routerLifetimeMillis(),
+                        defaults.maxClockSkewMillis(),
+                        defaults.addressPrefixRules()))
+                .build();
+        shortLivedNetwork.getRouters().subList(0, 8).forEach(senior -> senior.setClockOffsetMillis(25_000));
+        shortLivedNetwork.getRouters().forEach(SimulatedRouter::start);
+        shortLivedNetwork.advanceTime(60_000);
+
+        for (int index = 0; index < 96; index++) {
+            assertThat(shortLivedNetwork
+                            .getRouter(12 + index % 12)
+                            .publish(network.createService(), network.createRecord()))
+                    .as("publish with a lifetime below the clocks' difference")
+                    .isNotInstanceOf(OperationResult.Rejected.class);
+            shortLivedNetwork.advanceTime(2000);
         }
     }
 
