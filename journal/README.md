@@ -170,20 +170,20 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 15: an option with an unpaired surrogate was saved altered, and could prevent every start](bug-15-unpaired-surrogate.md)
 - [Bug 16: lost registrations went unreported (partly fixed)](bug-16-unreported-registry-loss.md)
 - [Bug 17: ordinary commands took a service down or replaced it](bug-17-commands-end-a-service.md)
-- [Bug 18: the smaller side of a partition gave stale answers once the larger side had grown](bug-18-growth-during-a-partition.md)
-- [Bug 19: erased founders formed a second network](bug-19-erased-founders.md)
+- [Bug 18: the smaller side of a partition gave stale answers once the larger side had grown (partly fixed)](bug-18-growth-during-a-partition.md)
+- [Bug 19: erased founders formed a second network (partly fixed)](bug-19-erased-founders.md)
 - [Bug 20: the sides of a long partition never merged](bug-20-sides-never-merge.md)
 - [Bug 21: removed floodfills that returned as a majority denied live records](bug-21-returning-majority.md)
 - [Bug 22: restored and lost disks gave confirmed wrong answers (partly fixed)](bug-22-restores-and-lost-copies.md)
-- [Bug 23: a clock error that most routers share gave a confirmed `NOT_FOUND`](bug-23-shared-clock-errors.md)
+- [Bug 23: a clock error that most routers share gave a confirmed `NOT_FOUND` (partly fixed)](bug-23-shared-clock-errors.md)
 - [Bug 24: floodfills that opted out together stopped all publishes](bug-24-joint-opt-outs.md)
 - [Bug 25: moving most floodfills at once stopped the network](bug-25-joint-move.md)
 - [Bug 26: a floodfill behind a forwarded port of another number never caught up](bug-26-forwarded-port.md)
 - [Bug 27: replicas without a source blocked services for the routers' retention](bug-27-services-wait-for-the-router-retention.md)
 - [Bug 28: survivors took turns removing and listing lost floodfills](bug-28-removal-livelock.md)
-- [Bug 29: losing 2 of 3 founders locked new routers out](bug-29-lost-founders.md)
+- [Bug 29: losing 2 of 3 founders locked new routers out (partly fixed)](bug-29-lost-founders.md)
 - [Bug 30: a floodfill that returned with only its key lost its age](bug-30-restored-identity-loses-age.md)
-- [Bug 31: a returning floodfill lost its age if most others had joined meanwhile](bug-31-age-lost-after-growth.md)
+- [Bug 31: a returning floodfill lost its age if most others had joined meanwhile (partly fixed)](bug-31-age-lost-after-growth.md)
 - [Bug 32: after a small clock step, a suspend of one machine failed its publishes](bug-32-suspend-after-small-step.md)
 - [Bug 33: a rejected widening erased a private service's restriction](bug-33-rejected-widening-erases-restriction.md)
 - [Bug 34: a failed write of a restriction made a private service public](bug-34-failed-restriction-write.md)
@@ -195,7 +195,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 40: two hostile replicas hid a record with invalid attachments](bug-40-invalid-attachments.md)
 - [Bug 41: one client evicted the honest relays by claiming their contacts](bug-41-claimed-relay-contacts.md)
 - [Bug 42: an HTTP client without the token filled the heap](bug-42-unread-http-responses.md)
-- [Bug 43: a retired delegated key worked again after one retention](bug-43-retired-key-works-again.md)
+- [Bug 43: a retired delegated key worked again after one retention (partly fixed)](bug-43-retired-key-works-again.md)
 - [Bug 44: health and the console showed IP addresses](bug-44-address-in-health.md)
 - [Bug 45: a full version memory failed every identity's lookups of new keys](bug-45-version-memory-full.md)
 - [Bug 46: the write queue dropped deletions, which filled the version memory](bug-46-dropped-deletions.md)
@@ -227,14 +227,14 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 72: results had times that are not RFC 3339](bug-72-entry-point-year.md)
 - [Bug 73: samples included the caller, and an empty client list printed like a public record](bug-73-sample-and-empty-list.md)
 - [Bug 74: a delayed withdrawal retired a later delegation](bug-74-withdrawal-retires-later-delegation.md)
-- [Bug 75: at a rotation, a full floodfill refused renewals](bug-75-full-store-rotation.md)
+- [Bug 75: at a rotation, a full floodfill refused renewals (partly fixed)](bug-75-full-store-rotation.md)
 - [Bug 76: a restored router published older options over a confirmed change](bug-76-restored-options.md)
 - [Bug 77: a merge hid the smaller side's saves](bug-77-merge-hides-saves.md)
 - [Bug 78: after a change of `rotation_period`, live records were `NOT_FOUND`](bug-78-changed-rotation.md)
 - [Bug 79: the swap of a client had no margin](bug-79-client-swap-readmits.md)
 - [Bug 80: a records.db with a corrupt header or schema was not replaced](bug-80-header-corruption.md)
-- [Bug 81: one run of seed 682 refused an authorized client twice](bug-81-intermittent-not-authorized.md)
-- [Bug 82: publishes fail while a few relays reach no floodfill](bug-82-disconnected-last-relays.md)
+- [Bug 81: one run of seed 682 refused an authorized client twice (open)](bug-81-intermittent-not-authorized.md)
+- [Bug 82: publishes fail while a few relays reach no floodfill (partly fixed)](bug-82-disconnected-last-relays.md)
 - [Bug 83: restarted, healthy floodfills drop queries if clocks differ within the skew](bug-83-restart-with-clock-offsets.md)
 - [Bug 90: Frequent updates keep a standby from taking over, and the service lapses](bug-90-standby-updates-prevent-takeover.md)
 - [Bug 91: A pipelined lookup misses the publish or withdrawal before it](bug-91-pipelined-lookup-overtakes-publish.md)
@@ -262,7 +262,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 141: a removed minority renewed its lease through a member that had removed it](bug-141-removed-minority-renews-lease.md)
 - [Bug 142: the removal of a lost third left a table of one](bug-142-loss-removal-leaves-one-member.md)
 - [Bug 143: readers missed saves after most of a small table had opted out](bug-143-joint-opt-out-stale-reads.md)
-- [Bug 144: an obsolete backup stopped a founder whose disk had been replaced](bug-144-obsolete-backup-stops-founder.md)
+- [Bug 144: an obsolete backup stopped a founder whose disk had been replaced (partly fixed)](bug-144-obsolete-backup-stops-founder.md)
 - [Bug 145: the founders' backups undid a recovery](bug-145-recovery-undone-by-backup.md)
 - [Bug 146: opted-out floodfills that miss their removal keep serving the old table](bug-146-opt-outs-keep-old-table.md)
 - [Bug 150: A publication that starts at the limit on calls never publishes](bug-150-publication-at-call-limit.md)
@@ -292,7 +292,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 200: slow disks failed publishes](bug-200-slow-commits-fail-publishes.md)
 - [Bug 201: founders that 0.1.0 created, and that never ran, waited for a retention](bug-201-founders-without-a-marker.md)
 - [Bug 202: after `service_lifetime` is shortened, a standby does not take over](bug-202-standby-after-shorter-lifetime.md)
-- [Bug 203: with one slow clock among its peers, a restarted floodfill answers replayed lookups](bug-203-replay-after-restart.md)
+- [Bug 203: with one slow clock among its peers, a restarted floodfill answers replayed lookups (partly fixed)](bug-203-replay-after-restart.md)
 - [Bug 204: after `max_clock_skew` is reduced, absent replicas of some keys fail the lookups of all](bug-204-smaller-skew-blocks-network.md)
 - [Bug 210: two liars give a new identity any age once older floodfills have been readmitted](bug-210-liars-grant-age.md)
 - [Bug 211: a lost floodfill stops the network after the recovery is taken out of the file](bug-211-removed-recovery-stops-network.md)
@@ -311,7 +311,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 242: one start with a mistyped `network_id` erases all retirements](bug-242-mistyped-network-id-erases-retirements.md)
 - [Bug 243: after a change of `rotation_period`, retired keys publish again](bug-243-migration-omits-retirements.md)
 - [Bug 250: a count of the table took `BUSY` for silence](bug-250-busy-counts-as-silence.md)
-- [Bug 251: founders that were restored to a time between two growths formed a second network](bug-251-founders-restored-between-growths.md)
+- [Bug 251: founders that were restored to a time between two growths formed a second network (partly fixed)](bug-251-founders-restored-between-growths.md)
 - [Bug 252: volunteers that missed the start of a split did not know its common table](bug-252-volunteer-misses-split-start.md)
 - [Bug 255: restored replicas gave stale answers after the last holder had returned](bug-255-stale-after-holders-return.md)
 - [Bug 256: a proof of a rollback that arrived after the catch-up had no effect](bug-256-late-proof-lost.md)
@@ -319,7 +319,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 270: a store costs 1.76 records per replica, above its budget of 1.5 (open)](bug-270-bytes-per-store.md)
 - [Bug 271: a service's first publish fails behind a delay of 5 s (open)](bug-271-first-publish-on-a-slow-path.md)
 - [Bug 272: a store that paid more than the price had no better chance](bug-272-surplus-work-ignored.md)
-- [Bug 275: a hostile last relay that forwards only pings is never replaced](bug-275-last-relay-forwards-only-pings.md)
+- [Bug 275: a hostile last relay that forwards only pings is never replaced (open)](bug-275-last-relay-forwards-only-pings.md)
 - [Bug 276: another pool's probes postponed a service's tunnels after a partition](bug-276-probes-postpone-the-fallback.md)
 - [Bug 280: a standby displaced a live primary whose entry points lasted 3 s](bug-280-standby-displaces-short-lived-record.md)
 - [Bug 281: on a slow path, every withdrawal blocked the resume of a private service](bug-281-slow-withdrawal-blocks-resume.md)
@@ -347,24 +347,24 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel](bug-341-first-tunnel-skips-the-holder.md)
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
-- [Bug I-22: a restart under load does not recover beside a slow host](bug-I-22-restart-with-a-slow-host.md)
+- [Bug I-22: a restart under load does not recover beside a slow host (open)](bug-I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)
 - [Bug I-37: a key just below the hot rate failed its lookups for as long as the load lasted (partly fixed)](bug-I-37-proxies-keep-replicas-saturated.md)
 - [Bug I-39: a key's replicas restart with their disks while one is down, and its lookups fail (open)](bug-I-39-restart-with-a-missing-replica.md)
 - [Bug I-40: a sudden crowd on an unlisted key fails lookups (partly fixed)](bug-I-40-sudden-crowd.md)
 - [Bug I-41: calls fail after a partition heals on busy processors (open)](bug-I-41-healed-partition.md)
 - [Bug I-42: calls fail after a cold start under load (open)](bug-I-42-cold-start.md)
-- [Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity](bug-I-43-burst-on-a-paused-router.md)
+- [Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity (partly fixed)](bug-I-43-burst-on-a-paused-router.md)
 - [Bug I-44: `redwater.toml` failed 18 calls on 1,000 machines (open)](bug-I-44-redwater-failed-calls.md)
-- [Bug I-45: lookups failed after a partition, because the first new tunnel came too late](bug-I-45-first-tunnel-after-a-partition.md)
+- [Bug I-45: lookups failed after a partition, because the first new tunnel came too late (partly fixed)](bug-I-45-first-tunnel-after-a-partition.md)
 - [Bug I-46: lookups that begin after a surge end `BUSY` (open)](bug-I-46-busy-after-a-surge.md)
-- [Bug I-47: about 1 random scenario in 10,000 failed a call](bug-I-47-open-seeds.md)
-- [Bug I-48: a call took over 10 s when its router's loop was stalled](bug-I-48-late-calls.md)
-- [Bug I-49: publishes failed in the smallest network while its routers lagged](bug-I-49-smallest-network-with-lag.md)
-- [Bug I-50: lookups failed behind hostile or refusing first hops](bug-I-50-hostile-and-refusing-relays.md)
+- [Bug I-47: about 1 random scenario in 10,000 failed a call (open)](bug-I-47-open-seeds.md)
+- [Bug I-48: a call took over 10 s when its router's loop was stalled (partly fixed)](bug-I-48-late-calls.md)
+- [Bug I-49: publishes failed in the smallest network while its routers lagged (partly fixed)](bug-I-49-smallest-network-with-lag.md)
+- [Bug I-50: lookups failed behind hostile or refusing first hops (partly fixed)](bug-I-50-hostile-and-refusing-relays.md)
 - [Bugs I-53 to I-57: calls that end `UNAVAILABLE` because success could be wrong (open)](bug-I-53-refusals-that-safety-requires.md)
-- [Bug I-58: an erased replica gets no records until it reaches the founders](bug-I-58-erased-replica-needs-founders.md)
+- [Bug I-58: an erased replica gets no records until it reaches the founders (open)](bug-I-58-erased-replica-needs-founders.md)
 - [Bug I-79: far beyond the capacity, the median success takes over a second (open)](bug-I-79-median-beyond-the-capacity.md)
 - [Bug I-80: a shared lookup gave up early, and lookups are slow after a surge (partly fixed)](bug-I-80-latency-after-a-surge.md)
 - [Bug I-81: floods take bandwidth from long bursts of lookups (open)](bug-I-81-floods-displace-lookups.md)
-- [Bug I-84: a slow uplink's queue exceeds its target with some seeds](bug-I-84-uplink-queue.md)
+- [Bug I-84: a slow uplink's queue exceeds its target with some seeds (open)](bug-I-84-uplink-queue.md)

@@ -1,6 +1,6 @@
 # Bug 01: after a lapse, an expired version hid and erased a delegated key's saved record
 
-**Found by** the model testers "history" and "services", on router processes.
+**Found by** model testers, on router processes.
 
 **How it showed.** A delegated key published faster than its clock version advances, paused for a retention, and published again with a
 lower version. Readers of the old record got a confirmed `NOT_FOUND`. One replica that had been away still held the expired record, and

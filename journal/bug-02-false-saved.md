@@ -1,6 +1,6 @@
 # Bug 02: a call was SAVED although every replica had refused it
 
-Found by the model testers "services" and "history".
+Found by model testers.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 03: one failed read at the start erased an intact records.db
 
-**Found by** the model tester "field", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** One `pread` failed with EIO on each of 4 floodfills. All emptied their databases, and 8 of 8 saved records were
 `NOT_FOUND`.

@@ -1,6 +1,6 @@
 # Bug 04: a failed write of a registration was never repeated
 
-**Found by** the model testers "field", "operator" and "services", on router processes.
+**Found by** model testers, on router processes.
 
 **How it showed.** The disk was full for seconds during a register or a withdraw. The router became healthy and every retry was `SAVED`, but
 a restart dropped the new service and published the withdrawn one, from a master key that should have been erased.

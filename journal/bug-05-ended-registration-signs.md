@@ -1,6 +1,6 @@
 # Bug 05: an ended registration signed again
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 06: a standby overwrote its live primary's record
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 07: a rejected update destroyed the working registration
 
-**Found by** the model tester "services", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A register with a retired key, or with an expired entry point just after a start, was `REJECTED` but replaced the row and
 erased the working key. The service lapsed.

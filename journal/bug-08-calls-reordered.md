@@ -1,6 +1,6 @@
 # Bug 08: a withdrawal was signed after the registration that followed it
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

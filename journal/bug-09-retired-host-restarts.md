@@ -1,6 +1,6 @@
 # Bug 09: a retired host published again after a restart
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 10: after an upgrade, a reader denied a live record
 
-**Found by** the model tester "operator", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A reader saw a delegated key's withdrawal on 153d6e8. After the upgrade and a retention, the master key resumed the
 service. That reader got a confirmed `NOT_FOUND` in 20 of 20 lookups.

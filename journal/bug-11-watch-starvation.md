@@ -1,6 +1,6 @@
 # Bug 11: each new watch cancelled the lookup of its target's other watches
 
-**Found by** the model tester "clients", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** With 10 new watches of one target per second, none got a result, and an earlier watch stayed on an expired record.
 

@@ -1,6 +1,6 @@
 # Bug 12: a watch ignored a record that resumed with a lower version
 
-**Found by** the model tester "clients", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A watch had delivered a delegated key's record. Its router was paused over the lapse, and the master key resumed the
 service. The identity's lookups returned the new records, and the watch stayed on the expired one for ever.

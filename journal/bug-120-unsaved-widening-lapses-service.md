@@ -1,6 +1,6 @@
 # Bug 120: an unsaved widening made a registered service lapse
 
-**Found by** the model tester "check-services", on router processes. The model tester "clients2" found a variant without a fault (bug 152).
+**Found by** a model tester, on router processes. Another found a variant without a fault (bug 152).
 
 **How it showed.** A cut-off host got a second client with `widen_readers`, and was then restarted or updated with the same list. One lifetime later the first
 client got `NOT_FOUND`. In the variant, an update at once after a standby's widening was `Rejected`, and the service was never published.

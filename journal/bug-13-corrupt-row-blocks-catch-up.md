@@ -1,6 +1,6 @@
 # Bug 13: one flipped bit blocked the other floodfills' catch-up
 
-**Found by** the model tester "core", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** One bit of a stored version flipped on one floodfill. After a restart the intact floodfills never caught up, for any
 key, and the service's valid publishes were `REJECTED` as forged.

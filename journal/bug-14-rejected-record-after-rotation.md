@@ -1,6 +1,6 @@
 # Bug 14: a REJECTED record became live at the next rotation
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

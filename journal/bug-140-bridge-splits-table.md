@@ -1,6 +1,6 @@
 # Bug 140: two sides that one floodfill bridged removed each other
 
-**Found by** the model tester `core2`, in the fix of [bug 20](bug-20-sides-never-merge.md). Two sets of 4 floodfills lost the links between them, and a ninth reached both. After the loss timeout
+**Found by** a model tester, in the fix of [bug 20](bug-20-sides-never-merge.md). Two sets of 4 floodfills lost the links between them, and a ninth reached both. After the loss timeout
 there were two healthy tables of 5, which never merged, and 43 of the last 80 lookups were confirmed and stale.
 
 **Cause.** A floodfill removed the lost members once it had reached more than half of the table for long enough. The ninth counted for both majorities.

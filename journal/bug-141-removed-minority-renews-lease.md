@@ -1,6 +1,6 @@
 # Bug 141: a removed minority renewed its lease through a member that had removed it
 
-**Found by** the model tester `core2`, in the fix of [bug 20](bug-20-sides-never-merge.md). 5 of 9 floodfills had removed the other 4, and then one of the 5 changed sides. All 64 lookups on that side were stale or `NOT_FOUND`.
+**Found by** a model tester, in the fix of [bug 20](bug-20-sides-never-merge.md). 5 of 9 floodfills had removed the other 4, and then one of the 5 changed sides. All 64 lookups on that side were stale or `NOT_FOUND`.
 
 **Cause.** The count that renews an expired lease took any reply to a probe, whatever the replier's roster.
 

@@ -1,6 +1,6 @@
-# Bug 144: an obsolete backup stopped a founder whose disk had been replaced
+# Bug 144: an obsolete backup stopped a founder whose disk had been replaced (partly fixed)
 
-**Found by** the model tester `core2`, in the fix of [bug 19](bug-19-erased-founders.md). A network was back to its 3 founders, and one of them got a new disk. A former volunteer then started and offered its old backup.
+**Found by** a model tester, in the fix of [bug 19](bug-19-erased-founders.md). A network was back to its 3 founders, and one of them got a new disk. A former volunteer then started and offered its old backup.
 The founder restored it and never confirmed a table again, so that no publish was saved.
 
 **Cause.** The time up to which backups are obsolete was only on the lost disk. After a restore, every vote for the founders' roster was taken for that of an erased founder.
@@ -13,3 +13,5 @@ Such votes also count after a restore.
 **Cost.** A vote flag.
 
 **Not covered.** If most founders lose their disks together, none remembers. The backup then looks like that of a network whose later floodfills are behind a partition, and the operators must declare a recovery.
+
+`RosterBackupTest.foundersThatLoseTheirDisksTogetherRefuseAnObsoleteBackup` is expected to fail. Its network had 9 floodfills. With 6, the founders can save again within 2 minutes.

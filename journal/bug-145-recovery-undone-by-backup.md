@@ -1,6 +1,6 @@
 # Bug 145: the founders' backups undid a recovery
 
-**Found by** the model tester `core2`, in the fixes of [bug 19](bug-19-erased-founders.md) and [bug 20](bug-20-sides-never-merge.md). A network had grown to 7 floodfills, and only its 3 founders survived. After the recovery was declared,
+**Found by** a model tester, in the fixes of [bug 19](bug-19-erased-founders.md) and [bug 20](bug-20-sides-never-merge.md). A network had grown to 7 floodfills, and only its 3 founders survived. After the recovery was declared,
 the table of 7 returned.
 
 **Cause.** The recovery removed the later members before the founder had looked at its roster, so it took their absence for a lost disk, and restored the backup that the other founders held.

@@ -1,6 +1,6 @@
 # Bug 15: an option with an unpaired surrogate was saved altered, and could prevent every start
 
-**Found by** the model tester "clients", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** Two names that were cut inside a surrogate pair were both stored as `room-?`. The record was `SAVED` but unreadable, and
 `Router.start` threw from then on.

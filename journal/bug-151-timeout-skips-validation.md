@@ -1,6 +1,6 @@
 # Bug 151: with a short timeout, a retired key replaced a working registration
 
-**Found by** the model tester "clients2", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** `service register --timeout 500ms` with a retired key, on a link of 300 ms, was `UNAVAILABLE` and erased the registered master key. The service lapsed.
 

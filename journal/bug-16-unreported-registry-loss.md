@@ -1,6 +1,6 @@
 # Bug 16: lost registrations went unreported (partly fixed)
 
-**Found by** the model tester "operator", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** After one repaired loss of `state.db`, a second loss left the router healthy. So does a restore of the whole data
 directory.

@@ -1,6 +1,6 @@
 # Bug 17: ordinary commands took a service down or replaced it
 
-**Found by** the model tester "known", on router processes.
+**Found by** a model tester, on router processes.
 
 | How it showed | Cause | Fix |
 |---|---|---|

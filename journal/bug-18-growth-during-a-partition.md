@@ -1,6 +1,6 @@
-# Bug 18: the smaller side of a partition gave stale answers once the larger side had grown
+# Bug 18: the smaller side of a partition gave stale answers once the larger side had grown (partly fixed)
 
-**Found by** the model tester `core`. With 4 of 9 floodfills separated, the larger side admitted 4 volunteers and saved new versions. On `0f8ccf8b`, 36 of 64
+**Found by** a model tester. With 4 of 9 floodfills separated, the larger side admitted 4 volunteers and saved new versions. On `0f8ccf8b`, 36 of 64
 lookups on the smaller side were stale or `NOT_FOUND`.
 
 **Cause.** A simple majority could list candidates, while a third of the table could keep confirming the old one. Newcomers displaced the silent

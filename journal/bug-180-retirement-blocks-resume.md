@@ -1,6 +1,6 @@
 # Bug 180: a retirement kept a host with a full disk from resuming
 
-**Found by** the model tester "check-services", on router processes. The fix of bug 43 had caused it.
+**Found by** a model tester, on router processes. The fix of bug 43 had caused it.
 
 **How it showed.** A delegated service that had lapsed stayed `NOT_FOUND` on a host whose writes failed, or whose system clock was an hour behind.
 

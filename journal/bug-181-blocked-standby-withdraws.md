@@ -1,6 +1,6 @@
 # Bug 181: a withdrawal on a replaced standby hid the primary's record
 
-**Found by** the model tester "check-services", on router processes, as a gap in the fix of bug 17.
+**Found by** a model tester, on router processes, as a gap in the fix of bug 17.
 
 **How it showed.** A standby had taken over, and the primary returned with a shorter list. `service withdraw` on the standby was `SAVED`, and clients got `NOT_FOUND`.
 

@@ -1,6 +1,6 @@
 # Bug 182: a withdrawal after a lapse made an unchanged list REJECTED
 
-**Found by** the model tester "check-services", on router processes. The first fix of bug 38 had caused it.
+**Found by** a model tester, on router processes. The first fix of bug 38 had caused it.
 
 **How it showed.** Another router withdrew a lapsed private service. The host's publish with its unchanged list was then `REJECTED` until it widened the readers.
 

@@ -1,6 +1,6 @@
 # Bug 183: an outdated retirement restricted a service that had been made public
 
-**Found by** the model tester "check-services", on router processes. The fixes of bugs 38 and 43 caused it together.
+**Found by** a model tester, on router processes. The fixes of bugs 38 and 43 caused it together.
 
 **How it showed.** A master key made a withdrawn private service public, with `widen_readers` and a lookup that timed out. After its next lapse, its publishes were `REJECTED`.
 

@@ -1,6 +1,6 @@
-# Bug 19: erased founders formed a second network
+# Bug 19: erased founders formed a second network (partly fixed)
 
-**Found by** the model tester `core`; the violation of promise 3 [was known](erased-floodfills.md). 3 founders of 12 floodfills restarted without their databases. On `0f8ccf8b` they kept a
+**Found by** a model tester; the violation of promise 3 [was known](erased-floodfills.md). 3 founders of 12 floodfills restarted without their databases. On `0f8ccf8b` they kept a
 table of 3, and 16 of 25 lookups of saved records were `NOT_FOUND`. In a second script a new router denied 20 of 20.
 
 **Cause.** An erased founder polls only founders, and their votes confirmed the founders' roster to each other and to new routers. Nothing that the later members sent told them otherwise.

@@ -1,6 +1,6 @@
 # Bug 20: the sides of a long partition never merged
 
-**Found by** the model tester `core`; the case of a restarted side was a documented limit. On `0f8ccf8b`, three sides of 3 still had three tables 420 s after the partition had healed,
+**Found by** a model tester; the case of a restarted side was a documented limit. On `0f8ccf8b`, three sides of 3 still had three tables 420 s after the partition had healed,
 with all routers healthy. After a restart of the smaller of two sides, 20 of 20 lookups of the other's saves were `NOT_FOUND`.
 
 **Cause.** After the longest retention, any 3 floodfills removed all others. The merge assumed two sides, and was kept only in memory.

@@ -1,6 +1,6 @@
 # Bug 200: slow disks failed publishes
 
-**Found by** the model tester "check", on router processes. The [fix of bug 22](bug-22-restores-and-lost-copies.md) caused it.
+**Found by** a model tester, on router processes. The [fix of bug 22](bug-22-restores-and-lost-copies.md) caused it.
 
 **How it showed.** With an fsync of 700 ms on 4 floodfills and 2 publishes a second, 20 of 30 publishes failed, and all 30 with one of 2 s. None had failed before.
 

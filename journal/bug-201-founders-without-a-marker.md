@@ -1,6 +1,6 @@
 # Bug 201: founders that 0.1.0 created, and that never ran, waited for a retention
 
-**Found by** the model tester "check", on router processes. The [fix of bug 22](bug-22-restores-and-lost-copies.md) caused it.
+**Found by** a model tester, on router processes. The [fix of bug 22](bug-22-restores-and-lost-copies.md) caused it.
 
 **How it showed.** `init` of 0.1.0 created 3 founders, and this release started them for the first time. After 60 s they were unhealthy, and 4 of 4 publishes were
 `UNAVAILABLE`. Before, they were healthy in 13 to 20 s.

@@ -1,4 +1,4 @@
-# Bug 203: with one slow clock among its peers, a restarted floodfill answers replayed lookups
+# Bug 203: with one slow clock among its peers, a restarted floodfill answers replayed lookups (partly fixed)
 
 **Found by** a model tester, on router processes at 21f3c0bf. A regression of the fix of bug 83, whose journal entry lists it as a cost.
 

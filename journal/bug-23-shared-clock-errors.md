@@ -1,6 +1,6 @@
-# Bug 23: a clock error that most routers share gave a confirmed `NOT_FOUND`
+# Bug 23: a clock error that most routers share gave a confirmed `NOT_FOUND` (partly fixed)
 
-**Found by** earlier simulations, and reproduced by a model tester on router processes ("known"). **Partly fixed:** the histories at the end cannot be told apart.
+**Found by** earlier simulations, and reproduced by a model tester on router processes. **Partly fixed:** the histories at the end cannot be told apart.
 
 | Trigger | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Bug 24: floodfills that opted out together stopped all publishes
 
-**Found by** the model tester `core`. 5 founders opted out beside 3 volunteers. They stayed listed, every publish was `UNAVAILABLE`, and all routers were healthy.
+**Found by** a model tester. 5 founders opted out beside 3 volunteers. They stayed listed, every publish was `UNAVAILABLE`, and all routers were healthy.
 
 **Cause.** The reply *opted out* counted as silence, which blocked removals as in a partition. Those routers also stopped editing their rosters, and outvoted the others with the old one.
 

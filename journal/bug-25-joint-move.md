@@ -1,6 +1,6 @@
 # Bug 25: moving most floodfills at once stopped the network
 
-**Found by** the model tester `operator`. 3 of 5 floodfills restarted at new addresses. After 4 minutes every lookup was still `UNAVAILABLE`.
+**Found by** a model tester. 3 of 5 floodfills restarted at new addresses. After 4 minutes every lookup was still `UNAVAILABLE`.
 
 **Cause.** A moved floodfill announced itself only with a current table, and an isolated one listed nothing. Only the new addresses could have ended either state.
 

@@ -1,4 +1,4 @@
-# Bug 251: founders that were restored to a time between two growths formed a second network
+# Bug 251: founders that were restored to a time between two growths formed a second network (partly fixed)
 
 **Found by** a model tester, from reading, and confirmed in a simulation. It has not been shown on router processes.
 

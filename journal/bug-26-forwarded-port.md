@@ -1,6 +1,6 @@
 # Bug 26: a floodfill behind a forwarded port of another number never caught up
 
-**Found by** the model tester "operator", on router processes behind a Linux gateway.
+**Found by** a model tester, on router processes behind a Linux gateway.
 
 **How it showed.** The floodfill stayed listed and "catching up", and lacked the records that were saved in its absence.
 

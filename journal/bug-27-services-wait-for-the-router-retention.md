@@ -1,6 +1,6 @@
 # Bug 27: replicas without a source blocked services for the routers' retention
 
-**Found by** the model tester "core" and the model testers who reproduced the known limits, on router processes.
+**Found by** model testers, on router processes.
 
 **How it showed.** Of 8 floodfills, 5 restarted without `records.db` and a sixth stayed down. A new service's first publish still failed after 870 s, although
 every service record that the replicas could lack had expired after 13 minutes. By the code it failed for 68 minutes. The remedy of `docs/services.md`, a

@@ -1,4 +1,4 @@
-# Bug 275: a hostile last relay that forwards only pings is never replaced
+# Bug 275: a hostile last relay that forwards only pings is never replaced (open)
 
 **Found by** a model's review of [bug 82](bug-82-disconnected-last-relays.md). **Open.**
 

@@ -1,6 +1,6 @@
 # Bug 28: survivors took turns removing and listing lost floodfills
 
-**Found by** the model tester `core`. Half of the floodfills quit, and the survivors restarted at different times. Each group removed the lost ones alone, and listed them again 300 s later.
+**Found by** a model tester. Half of the floodfills quit, and the survivors restarted at different times. Each group removed the lost ones alone, and listed them again 300 s later.
 
 **Cause.** Each floodfill times a loss from its own start. Its removal was protected from polls for a fixed time, after which its timer started again.
 

@@ -1,6 +1,6 @@
-# Bug 29: losing 2 of 3 founders locked new routers out
+# Bug 29: losing 2 of 3 founders locked new routers out (partly fixed)
 
-**Found by** the model tester `known`. Of 9 floodfills, 2 of the 3 founders left. A new router with the original network file had no table after 90 s, and `join` refused a file that differed only in its seeds.
+**Found by** a model tester. Of 9 floodfills, 2 of the 3 founders left. A new router with the original network file had no table after 90 s, and `join` refused a file that differed only in its seeds.
 
 **Cause.** A new router needs most seeds or 2 founders. `join` compared the whole file with its stored copy.
 

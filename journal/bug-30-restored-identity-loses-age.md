@@ -1,6 +1,6 @@
 # Bug 30: a floodfill that returned with only its key lost its age
 
-**Found by** the model tester `operator`. A removed floodfill that started with its `identity.key` and no `state.db` began a new probation. So did a founder whose key replaced another in a used data directory.
+**Found by** a model tester. A removed floodfill that started with its `identity.key` and no `state.db` began a new probation. So did a founder whose key replaced another in a used data directory.
 
 **Cause.** The opt-in time came only from the stored own entry, which was not checked against the router's key.
 

@@ -1,6 +1,6 @@
-# Bug 31: a returning floodfill lost its age if most others had joined meanwhile
+# Bug 31: a returning floodfill lost its age if most others had joined meanwhile (partly fixed)
 
-**Found by** the model tester `core`. One of 4 floodfills was removed, and 5 volunteers were established. It returned after 5 minutes, and served a whole new probation.
+**Found by** a model tester. One of 4 floodfills was removed, and 5 volunteers were established. It returned after 5 minutes, and served a whole new probation.
 
 **Cause.** Only floodfills that had seen the removal knew its age. The newcomers refused it, and they were the majority.
 
@@ -19,3 +19,5 @@ None of these was built.
 **Cost.** That of the download, in bug 210.
 
 **Not covered.** The age is still lost if half of the table has lost its disks since the removal.
+
+`JoinTest.removedFloodfillReturnsWithItsAgeAfterMostOthersHaveLostTheirDisks` is expected to fail.

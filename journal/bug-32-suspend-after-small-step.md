@@ -1,6 +1,6 @@
 # Bug 32: after a small clock step, a suspend of one machine failed its publishes
 
-**Found by** the model tester "core", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A router's clock was stepped back by 3 s, and its machine was then suspended for 100 s. 36 of its 60 publishes were `UNAVAILABLE`:
 "the network's time has advanced by 97 s".

@@ -1,6 +1,6 @@
 # Bug 33: a rejected widening erased a private service's restriction
 
-**Found by** the model tester "services", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A private service was withdrawn. A publish with `widen_readers` and a retired key was `REJECTED`. A later publish
 without a list and without that permission was `SAVED`, and everyone could read the record.

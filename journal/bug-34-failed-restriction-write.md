@@ -1,6 +1,6 @@
 # Bug 34: a failed write of a restriction made a private service public
 
-**Found by** the model tester "field", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A private service was `SAVED` on a full disk. After a withdrawal and a restart, a publish without a list was `SAVED` and
 readable by everyone.

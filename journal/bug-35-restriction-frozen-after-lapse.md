@@ -1,6 +1,6 @@
 # Bug 35: after versions fell, a host readmitted a removed client
 
-**Found by** the model testers "services" and "history", on router processes.
+**Found by** model testers, on router processes.
 
 **How it showed.** A private service lapsed in the delegations' range, and resumed with the master key's millisecond versions. A standby
 noticed a client's removal, restarted after a withdrawal, and published its old list. It also refused a list that had been widened.

@@ -1,6 +1,6 @@
 # Bug 36: a conditional version readmitted a removed client
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

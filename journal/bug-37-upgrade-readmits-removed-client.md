@@ -1,6 +1,6 @@
 # Bug 37: after an upgrade, a removed client was readmitted
 
-**Found by** the model tester "operator", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** A client was removed on 153d6e8. After the upgrade, a standby with the longer list took over, and a plain publish of
 that list was `SAVED`.

@@ -1,6 +1,6 @@
 # Bug 38: a private service gained readers without `--widen-readers` (partly fixed)
 
-**Found by** the model tester "known", on router processes. docs/services.md listed the five cases as limits.
+**Found by** a model tester, on router processes. docs/services.md listed the five cases as limits.
 
 | Case | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 39: a minority of liars stalled every router's polls
 
-**Found by** the model tester `guards`. 3 of 10 floodfills voted for false rosters of 1,536 pages, and served them slowly. On `0f8ccf8b`, 346 of 800 lookups failed.
+**Found by** a model tester. 3 of 10 floodfills voted for false rosters of 1,536 pages, and served them slowly. On `0f8ccf8b`, 346 of 800 lookups failed.
 
 **Cause.** A poll's downloads had no timeout, and no other poll could start meanwhile, so tables expired.
 

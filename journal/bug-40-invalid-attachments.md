@@ -1,6 +1,6 @@
 # Bug 40: two hostile replicas hid a record with invalid attachments
 
-**Found by** the model tester `guards`. The two fastest of 8 replicas offered random bytes as the record, or one did and the other replied `BUSY`. On `0f8ccf8b`,
+**Found by** a model tester. The two fastest of 8 replicas offered random bytes as the record, or one did and the other replied `BUSY`. On `0f8ccf8b`,
 14 to 19 of 20 lookups failed in 8 of 10 runs.
 
 **Cause.** A last relay pulls the first offer, and an attachment that fails decryption proves no fault, so every retry pulled the same liar. The only defense was to fetch

@@ -1,6 +1,6 @@
 # Bug 41: one client evicted the honest relays by claiming their contacts
 
-**Found by** the model tester `guards`. A client stored 20 router records per relay, each with a new key and that relay's endpoint and public encryption key. On `0f8ccf8b`,
+**Found by** a model tester. A client stored 20 router records per relay, each with a new key and that relay's endpoint and public encryption key. On `0f8ccf8b`,
 7 of 80 sampled routers were then real, against 80 before.
 
 **Cause.** The reply to `RELAY_PING` was empty, so a relay answered for records that it had not signed, and they took its address prefix. An unauthenticated `BUSY` counted as an answer too.

@@ -1,6 +1,6 @@
 # Bug 42: an HTTP client without the token filled the heap
 
-**Found by** the model tester "guards" (`guards-http-unread-responses-oom`). A client that read no response ended a router with
+**Found by** a model tester. A client that read no response ended a router with
 `OutOfMemoryError`: after 1,126,000 requests with `Expect: x` on one connection, or 16 pipelined `GET /openapi.yaml` on each of 795 connections.
 
 **Cause.** Netty's aggregator wrote 417 by itself, outside the order and the limit of pipelined requests. That limit was per connection, so

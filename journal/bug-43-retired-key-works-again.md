@@ -1,6 +1,6 @@
-# Bug 43: a retired delegated key worked again after one retention
+# Bug 43: a retired delegated key worked again after one retention (partly fixed)
 
-**Found by** the model that [made clients remember delegations](retired-delegations.md), and reproduced by the script `known-retired-key`. On `0f8ccf8b`, with a retention of 40 s, a retired key's publish was `SAVED`
+**Found by** the model that [made clients remember delegations](retired-delegations.md), and reproduced on router processes. On `0f8ccf8b`, with a retention of 40 s, a retired key's publish was `SAVED`
 75 s after a later delegation or a withdrawal, and a new client accepted it.
 
 **Cause.** Replicas deleted the retiring record after one retention, and nothing moved to the next epoch's replicas.

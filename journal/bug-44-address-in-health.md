@@ -1,6 +1,6 @@
 # Bug 44: health and the console showed IP addresses
 
-**Found by** the model tester "guards" (`guards-ip-address-in-health`). With a duplicated identity or an unreachable advertised address, 4 responses
+**Found by** a model tester. With a duplicated identity or an unreachable advertised address, 4 responses
 of `/health` and `/console/state` had an IP address. Neither needs the token.
 
 **Cause.** Both copied the problem texts, and two of those name an endpoint.

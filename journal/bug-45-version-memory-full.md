@@ -1,6 +1,6 @@
 # Bug 45: a full version memory failed every identity's lookups of new keys
 
-**Found by** the model tester "clients", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** After 200,000 pairs of identity and key, all further lookups were `UNAVAILABLE` for a disk failure, also after a restart.
 

@@ -1,6 +1,6 @@
 # Bug 46: the write queue dropped deletions, which filled the version memory
 
-**Found by** the model tester "field", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** Of 120,000 expired versions, over 70,000 stayed in `state.db`. After a later restart the memory was full, and all lookups
 of new keys failed.

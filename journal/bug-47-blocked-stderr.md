@@ -1,6 +1,6 @@
 # Bug 47: one warning to a blocked stderr stopped the router
 
-**Found by** the model tester "field", on a router whose terminal was suspended.
+**Found by** a model tester, on a router whose terminal was suspended.
 
 **How it showed.** Lookups and `/health` got no response, a registered service lapsed, and SIGTERM did not stop the process.
 

@@ -1,6 +1,6 @@
 # Bug 48: one failed thread creation hung every later call
 
-**Found by** the model tester "field" (`field-thread-failure-hangs-api`). After the host refused threads for 1 s, 3 of 3 calls a minute later hung for 40 s.
+**Found by** a model tester. After the host refused threads for 1 s, 3 of 3 calls a minute later hung for 40 s.
 
 **Cause.** Results were delivered by a `ForkJoinPool`, whose idle threads end. It starts a worker only when a task enters an empty queue, and
 the failure left a task in the queue.

@@ -1,6 +1,6 @@
 # Bug 49: eight blocked callbacks hung every call
 
-**Found by** the model tester "clients" (`clients-blocked-callbacks-hang-lookups`). While 8 observers slept, another client's lookup with a timeout of
+**Found by** a model tester. While 8 observers slept, another client's lookup with a timeout of
 500 ms took 30 s, and returned a record that had expired 8 s earlier.
 
 **Cause.** Futures, timeouts and observers shared 8 threads, and the pool added threads only for `join`.

@@ -1,6 +1,6 @@
 # Bug 50: timed-out lookups queued without a bound
 
-**Found by** the model tester "clients" (`clients-timed-out-lookups-unbounded-backlog`). 4,000 concurrent lookups with a timeout of 10 ms ended a router with `OutOfMemoryError`.
+**Found by** a model tester. 4,000 concurrent lookups with a timeout of 10 ms ended a router with `OutOfMemoryError`.
 
 **Cause.** A cancelled call left the limit on calls while its start was still in the event loop's queue, and queued a second task. The loop then started
 the whole lookup, only to cancel it.

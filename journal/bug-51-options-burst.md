@@ -1,6 +1,6 @@
 # Bug 51: concurrent changes of options ended the router with OutOfMemoryError
 
-**Found by** the model tester "clients", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** 16,000 concurrent `PATCH /v1/options` calls exhausted the heap of 256 MiB.
 

@@ -1,6 +1,6 @@
 # Bug 52: the lookups of watches had no router-wide limit, and exhausted the heap
 
-**Found by** the model tester "clients", through the Java API with a heap of 256 MiB.
+**Found by** a model tester, through the Java API with a heap of 256 MiB.
 
 **How it showed.** 200 clients with 1,000 watches each ended with `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # Bug 54: a relay or candidate with an unreachable address was healthy
 
-**Found by** the model tester "operator", on router processes that were moved without a change of `udp_advertise`.
+**Found by** a model tester, on router processes that were moved without a change of `udp_advertise`.
 
 **Cause.** Only an announcement that was never admitted counted as evidence. A relay sends none, and `reachability = "public"` skipped the dial-back.
 

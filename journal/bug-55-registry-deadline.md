@@ -1,6 +1,6 @@
 # Bug 55: register, withdraw and unregister had no deadline on a slow disk
 
-**Found by** the model tester "field", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** During an fsync of 30 s, these calls took 30 s.
 

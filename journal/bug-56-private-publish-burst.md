@@ -1,6 +1,6 @@
 # Bug 56: a burst of private publishes blocked the event loop
 
-Found by the model tester "clients".
+Found by a model tester.
 
 ## How it showed
 

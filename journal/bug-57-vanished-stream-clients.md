@@ -1,6 +1,6 @@
 # Bug 57: a vanished client's streams stayed open
 
-**Found by** the model tester "clients" (`clients-vanished-stream-clients`). 130 s after a client's host lost power, its new publication was `REJECTED`,
+**Found by** a model tester. 130 s after a client's host lost power, its new publication was `REJECTED`,
 lookups returned its dead entry point, and 88 of its 600 watches were refused.
 
 **Cause.** The idle timeout does not apply to a stream, and nothing probed the peer.

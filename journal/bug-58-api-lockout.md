@@ -1,6 +1,6 @@
 # Bug 58: idle connections or watches locked the API out
 
-**Found by** the model tester "field" (`field-idle-connections-at-file-limit`), and reproduced from the documents (`known-services`, case `watches`). At a file limit of 1,024,
+**Found by** a model tester, and reproduced from the documents. At a file limit of 1,024,
 a lookup beside 1,100 idle connections had no response in 40 s. With 1,024 watches, health, metrics and `status` had none.
 
 **Cause.** The limit of 1,024 connections ignored the process's file limit, and streams could take all of them.

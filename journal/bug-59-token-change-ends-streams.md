@@ -1,6 +1,6 @@
 # Bug 59: replacing the API token ended `--keep-alive` and `--watch`
 
-**Found by** the model tester "field".
+**Found by** a model tester.
 
 **Symptom.** Both exited with 2, and the service became `NOT_FOUND`.
 

@@ -1,6 +1,6 @@
 # Bug 60: a publication never retried a local BUSY
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 61: a standby took over too late from short-lived entry points
 
-Found by the model tester "services".
+Found by a model tester.
 
 ## How it showed
 

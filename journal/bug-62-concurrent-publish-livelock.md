@@ -1,6 +1,6 @@
 # Bug 62: hosts superseded each other until their calls failed (partly fixed)
 
-Found by the model tester "history".
+Found by a model tester.
 
 ## How it showed
 

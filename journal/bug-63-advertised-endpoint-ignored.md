@@ -1,6 +1,6 @@
 # Bug 63: `udp_advertise` was ignored without `reachability = "public"`
 
-**Found by** the model tester "operator", with a founder behind a Linux gateway.
+**Found by** a model tester, with a founder behind a Linux gateway.
 
 **How it showed.** The founder returned from an outage, and was listed at its outbound source port.
 

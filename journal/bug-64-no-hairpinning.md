@@ -1,6 +1,6 @@
 # Bug 64: a founder without hairpinning failed publishes in a small network
 
-**Found by** the model tester "field", with a founder behind a Linux gateway.
+**Found by** a model tester, with a founder behind a Linux gateway.
 
 **How it showed.** With 3 founders, every publish of that founder's own record was `UNAVAILABLE`, and so were some of other routers.
 

@@ -1,6 +1,6 @@
 # Bug 65: an advertised address that was assigned after the start was never used
 
-**Found by** the model tester "field", with a floodfill whose second address was assigned 2 s after its start.
+**Found by** a model tester, with a floodfill whose second address was assigned 2 s after its start.
 
 **How it showed.** The floodfill replied from the primary address, peers ignored that, and it was removed.
 

@@ -1,6 +1,6 @@
 # Bug 66: an interrupted `init` left empty files that blocked every start
 
-**Found by** the model tester "operator" and the model tester "field".
+**Found by** two model testers.
 
 **Symptom.** After a kill, 4 of 4 directories could not start. After a full disk, 2 of 6 kept an empty configuration file.
 

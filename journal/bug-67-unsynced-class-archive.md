@@ -1,6 +1,6 @@
 # Bug 67: a truncated class archive crashed every start
 
-**Found by** the model tester "field".
+**Found by** a model tester.
 
 **Symptom.** After an emulated power loss on one core, 3 of 3 starts crashed.
 

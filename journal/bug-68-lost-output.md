@@ -1,6 +1,6 @@
 # Bug 68: commands exited with 0 when their output was lost
 
-**Found by** the model tester "field".
+**Found by** a model tester.
 
 **Symptom.** With stdout on a full device, 3 of 3 commands exited with 0, and `lookup --watch | head -n 1` never ended.
 

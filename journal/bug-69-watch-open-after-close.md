@@ -1,6 +1,6 @@
 # Bug 69: `Router.close` left watches open and silent
 
-**Found by** the model tester "clients", through the Java API.
+**Found by** a model tester, through the Java API.
 
 **How it showed.** After the close, no watch's close future completed, and a new watch never got a result.
 

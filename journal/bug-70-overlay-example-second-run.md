@@ -1,6 +1,6 @@
 # Bug 70: the overlay example failed on its second run
 
-**Found by** the model tester "clients".
+**Found by** a model tester.
 
 **Symptom.** The second run against one devnet ended with a `ConnectException`, and later ones found no gateway.
 

@@ -1,6 +1,6 @@
 # Bug 71: `options remove` reported `SAVED` in the C locale and removed nothing
 
-**Found by** the model tester "clients".
+**Found by** a model tester.
 
 **Symptom.** Removing a non-ASCII name exited with 0, and the option stayed published.
 

@@ -1,6 +1,6 @@
 # Bug 72: results had times that are not RFC 3339
 
-**Found by** the model tester "guards" (`guards-entry-point-year`). A lookup returned `"expires_at": "+10889-08-02T05:31:50.000Z"`, as the record's owner had signed it.
+**Found by** a model tester. A lookup returned `"expires_at": "+10889-08-02T05:31:50.000Z"`, as the record's owner had signed it.
 
 **Cause.** Records hold any 64-bit time, and `ResultJson` formatted it unchanged.
 

@@ -1,6 +1,6 @@
 # Bug 74: a delayed withdrawal retired a later delegation
 
-Found by the model tester "leads".
+Found by a model tester.
 
 ## How it showed
 

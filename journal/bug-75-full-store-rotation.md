@@ -1,6 +1,6 @@
-# Bug 75: at a rotation, a full floodfill refused renewals
+# Bug 75: at a rotation, a full floodfill refused renewals (partly fixed)
 
-**Found by** the model tester "leads", on router processes. **Partly fixed.**
+**Found by** a model tester, on router processes. **Partly fixed.**
 
 **How it showed.** With 3 full floodfills, 80 updates were `BUSY` around a rotation, and 16 of 16 services lapsed.
 

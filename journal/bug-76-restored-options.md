@@ -1,6 +1,6 @@
 # Bug 76: a restored router published older options over a confirmed change
 
-**Found by** the model tester "leads", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** After `state.db` was restored, the router was healthy and published the options of the backup with a newer version.
 

@@ -1,6 +1,6 @@
 # Bug 77: a merge hid the smaller side's saves
 
-**Found by** the model tester `leads`. Sides of 5 and 3 floodfills removed each other, saved records, and merged. On `0f8ccf8b`, 563 of 1,152 lookups were then `NOT_FOUND`.
+**Found by** a model tester. Sides of 5 and 3 floodfills removed each other, saved records, and merged. On `0f8ccf8b`, 563 of 1,152 lookups were then `NOT_FOUND`.
 
 **Cause.** The smaller side adopted the other roster without a handover, so no replica had a gap for its records.
 

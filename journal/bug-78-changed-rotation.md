@@ -1,6 +1,6 @@
 # Bug 78: after a change of `rotation_period`, live records were `NOT_FOUND`
 
-**Found by** the model tester "leads", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** All routers stopped, got `rotation_period = "12h"` and started with their disks. 8 of 8 saved, live records were `NOT_FOUND`, confirmed.
 

@@ -1,6 +1,6 @@
 # Bug 79: the swap of a client had no margin
 
-Found by the model tester "leads".
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 80: a records.db with a corrupt header or schema was not replaced
 
-**Found by** the model tester "leads", on router processes.
+**Found by** a model tester, on router processes.
 
 **How it showed.** One flipped bit in the schema format or a column name prevented every start. One in the write version left a floodfill
 that refused all stores.

@@ -1,4 +1,4 @@
-# Bug 81: one run of seed 682 refused an authorized client twice
+# Bug 81: one run of seed 682 refused an authorized client twice (open)
 
 **Open. The cause is unknown, the failure was not reproduced, and no product code was changed for it.**
 

@@ -1,4 +1,4 @@
-# Bug 82: publishes fail while a few relays reach no floodfill
+# Bug 82: publishes fail while a few relays reach no floodfill (partly fixed)
 
 **Found by** a model tester, on router processes at 0f8ccf8b.
 
@@ -39,3 +39,5 @@ through the tunnel (`LastRelayCheck`). If none replies or refuses, the pool repl
 are silent, a pool that is in use rebuilds up to 8 tunnels, and then one per 10 s.
 
 **What remains.** A last relay that reaches a few floodfills passes the check whenever the ping includes one. A hostile one can [answer pings and discard everything else](bug-275-last-relay-forwards-only-pings.md).
+
+`DisconnectedLastRelayTest.lookupSucceedsAlthoughAllTunnelsEndAtRelaysThatReachThreeFloodfills` is expected to fail.

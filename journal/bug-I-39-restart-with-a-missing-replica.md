@@ -1,6 +1,6 @@
 # Bug I-39: a key's replicas restart with their disks while one is down, and its lookups fail (open)
 
-**Found by** simulations and router processes. The documents made it an exception to promise 1 (I-52), which the brief does not have.
+**Found by** simulations and router processes. The documents made it an exception to promise 1 (I-52), which the original promise does not have.
 
 **Cause.** A restarted replica counts its disk only with a ready member, with all members, or after a restart of the network. Any disk may be a backup, and the missing replica the last holder.
 
@@ -10,7 +10,7 @@ A replica sends its write counter to observers before it acknowledges, but ackno
 
 | | History | Required result |
 |---|---|---|
-| 1 | Version 1 is the newest. All replicas stop, and all but one start with their disks. | Version 1, by the brief |
+| 1 | Version 1 is the newest. All replicas stop, and all but one start with their disks. | Version 1, by the original promise |
 | 2 | Version 2 is saved while the replicas' datagrams to their observers are lost or ignored. All replicas stop, and all but one start with backups from before that save. | No version 1 |
 
 A stored mark of an unobserved acknowledgment does not help, because the backup precedes it. An observer cannot notice a loss of 150 ms either.
@@ -18,7 +18,7 @@ A stored mark of an unobserved acknowledgment does not help, because the backup 
 | Attempt | Result |
 |---|---|
 | Count a disk if no observer remembers a later counter | `FailedCallsTest.replicasThatRestartWithTheirDisksAnswerWhileOneIsDown` passes. `RollbackTest.rollbackThatNoObserverCanProveAwaitsTheLastHolder`, which is history 2, gets a stale answer. |
-| Acknowledge only after an observer's reply. Not built. | History 2 becomes a failed publish with no faulty replica, which the brief forbids too (`LostCopiesTest.saveNeedsNoFloodfillButItsReplicas`). It still gives a stale answer if the observer that replied first lies or is restored. |
+| Acknowledge only after an observer's reply. Not built. | History 2 becomes a failed publish with no faulty replica, which the promises forbid too (`LostCopiesTest.saveNeedsNoFloodfillButItsReplicas`). It still gives a stale answer if the observer that replied first lies or is restored. |
 | The same with f + 1 observers outside the key's groups. Not built. | Sound, but small networks have no such observers, and [waiting for 2](bug-22-restores-and-lost-copies.md#young-backups) failed publishes on slow links. |
 
 So one of three must yield: this lookup, a save that depends only on its replicas, or the absence of wrong answers. The lookup does.

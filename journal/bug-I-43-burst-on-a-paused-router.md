@@ -1,4 +1,4 @@
-# Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity
+# Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity (partly fixed)
 
 **Found by** `.ci/suites/lookup-burst`, whose bursts of 4,000 lookups had 1,298 and 1,166 `BUSY` results on a host with CPU steal. This is also I-86.
 
@@ -41,3 +41,5 @@ two thirds of the time, 5 of 8 bursts still have 54 to 553 failures, where 7 of 
 | The rate counts every permit | A publish that waits for a later one takes and returns a permit every 100 ms. That used up the rate, and delayed real attempts: 1 publish failed in 16 runs of overlapping publishes. Only sent attempts count now. |
 | Every response is a sample of the round trip | One that spanned a clock step of an hour, which counts as a suspend, held back that identity's attempts: 6 lookups failed in seed 3002476. Samples over 5 s are ignored. |
 | Pressure never suspends slow start | The best for bursts, but `ProcessorOverloadTest`'s median rose to 1,655 ms, above its limit of 1,500. |
+
+**Test of the remainder.** `LookupBurstTest.burstIsFoundOnAFifthOfACore` is expected to fail: 728 of 4,000 lookups do. The records' verification alone needs more processor time than the reader gets.

@@ -1,4 +1,4 @@
-# Bug I-48: a call took over 10 s when its router's loop was stalled
+# Bug I-48: a call took over 10 s when its router's loop was stalled (partly fixed)
 
 **Found by** `tools/promise-check` on a loaded host, with calls of up to 11.02 s.
 
@@ -11,3 +11,5 @@
 **Cost.** One timer per call. A result that the loop would have given between 9.9 and 10 s is lost.
 
 **What remains.** While the whole process is stopped, by a signal, a garbage collection or its host, no thread can deliver a result, so no fix is possible there.
+
+`CallDeadlineTest.lookupEndsInTimeAlthoughItsProcessIsPausedAtTheDeadline` is expected to fail.

@@ -1,4 +1,4 @@
-# Bug I-49: publishes failed in the smallest network while its routers lagged
+# Bug I-49: publishes failed in the smallest network while its routers lagged (partly fixed)
 
 **Found by** `DevnetLifecycleIT`, which [failed on a busy machine](intermittent-tests.md#what-repetition-found). This is also I-88.
 
@@ -23,3 +23,6 @@ but that after an incomplete response was up to 6.4 s, so its acknowledgments ex
 It was reverted, because an overloaded router then admitted more than `BusyTest` and `TunnelDeliveryTest` allow. Charging it only after a late timer left 7 failures.
 
 **What remains.** A standing delay of 300 ms is an overload, in which relays refuse even upkeep, and in this network no tunnel can avoid that relay. The result is `BUSY`.
+
+**Test of the remainder.** `SmallestNetworkTest.publishesSucceedWhileTheRoutersLagInTurn` is expected to fail. The routers lag by 300 ms in turns of 5 s, and 3 to 10 of 20 publishes failed with each of 20 seeds.
+With 80 ms none of 800 failed, so the rare failure at that lag has no test.

@@ -1,4 +1,4 @@
-# Bug I-50: lookups failed behind hostile or refusing first hops
+# Bug I-50: lookups failed behind hostile or refusing first hops (partly fixed)
 
 **Found by** runs of `HostileRelayTest` with further seeds, before the congestion window. **Partly open.**
 
@@ -11,4 +11,6 @@
 **Cause.** In both traced failures the first response lacked a quorum, and the second attempt was lost on a hostile hop that had just passed a probe. The third followed about 4 s later, too late.
 We infer that the earlier lookups had spent the identity's hedges (O1). No fix was built: leaving a first hop on less evidence shows the origin's address to more relays.
 
-**Test.** None fails on every commit, because any change of timing selects other seeds. `HostileRelayTest` runs 20.
+**Test.** `RelayFaultsTest.lookupSucceedsAlthoughBothFirstHopsReturnOnlyTheSmallestCells` is expected to fail. Both first hops pass small probes and discard every response, on links of 400 ms without loss or hostile replicas.
+That failed 4 lookups in a row with each of 16 seeds. With one lookup every 30 s, the first 1, 2 and 4 failed in three seeds, and none in the rest of 25 minutes. One such hop fails no lookup.
+`HostileRelayTest` runs 20 seeds of the random case.

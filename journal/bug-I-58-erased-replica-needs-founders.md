@@ -1,6 +1,6 @@
-# Bug I-58: an erased replica gets no records until it reaches the founders
+# Bug I-58: an erased replica gets no records until it reaches the founders (open)
 
-**Found by** the exploration, in seeds 114218 and 153066. Promise 3 then gained the condition, which the brief does not have.
+**Found by** the exploration, in seeds 114218 and 153066. Promise 3 then gained the condition, which the original promise does not have.
 
 **Cause.** An erased floodfill has only its key and the network file. The members that probe it have the roster, but two histories give it the same datagrams:
 

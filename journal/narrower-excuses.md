@@ -44,7 +44,20 @@ After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,
 
 ## Not changed
 
-- Promise 3's precondition (I-70), the other exceptions for failed calls and the overload model (I-71) equal the documents. They are wider than the brief.
+- Promise 3's precondition (I-70), the other exceptions for failed calls and the overload model (I-71) equal the documents. They are wider than the original promises.
 - A reader that is ahead within the skew may deny a record that early, and one that is behind may accept it that late, since expiry is by the client's clock.
 - On several hosts, the content of a version from a killed publisher's last 3 s is in no history.
 - Health is not compared with the truth.
+
+## What remains
+
+The [README](../README.md#known-issues) has a row for each gap.
+
+| Gap | Test that is expected to fail |
+|---|---|
+| I-68, health | None. A history would have to record each router's health, and the checker a rule for the true one. |
+| I-69, a restored reader | `LostCopiesTest.restoredReaderAcceptsNoOlderVersion` shows the product's fault, which the checker passes. |
+| I-69, a killed publisher's last 3 s | None is possible: the content is in no history. |
+| I-71, the goodput floor is per host | `OverloadModelTest.rejectsBusyForEveryLookupOfOneKeyWhileOtherKeysAreAnswered` |
+| I-74, `promise-check` counts an unread store as a holder | `test_store_that_is_never_read_is_no_holder`. None for a replaced store or a missing fsync, of which a history shows nothing. |
+| I-75, it exempts a caller for 5 s after its pause or clock step | `test_reader_must_succeed_once_its_pause_has_ended` |

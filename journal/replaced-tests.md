@@ -527,3 +527,15 @@ These verdicts are from reading, by a model that wrote none of the changes. It r
 | `congestedRelaysRefuseBuildsBeforeLookups` | **Weaker** than the test before `cb87c8bf` | It counts a response without replies as a successful lookup, and any incomplete build as refused. It requires neither one reply nor `relay_builds_refused`. |
 | `ClientTest`, a longer lifetime (bug 100) | Accepted | The old `REJECTED` was the bug. The new test requires `UNAVAILABLE` from exactly the current lifetime, and `FloodfillTest` still requires the refusal of 1 ms more. |
 | `InvalidAttachmentTest` | Stricter | `LARGE, LARGE` is the old case with its assertion, and 6 cases are new. |
+
+## A second reading of four further edits
+
+A model that wrote none of them read these at `61c2c3a4`, and ran the tests except `ScenarioExplorerTest`.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `SettingsHistoryTest` (bug 293, `98ae2dc6`) | An addition, with a **narrow** scope | The commit changes no earlier test, and leaves the fuzz suite's limit of 60 s. The test requires that 2^56 ms is ignored and that a day in the same row is kept, so neither the old code nor one that drops the whole row passes. It does not test the bound itself, a damaged lifetime of a stored record, or the time of a start. A damaged value of up to 365 days still counts. |
+| `SqliteDatabaseTest.refusesNewerSchemaAndForeignFile`: version 2, then 3, then 4 | As strict | Each is the then current version plus 1, the lowest that must be refused. The assertions are the same. |
+| `CorruptionCheckTest.keepsFileOfUnknownSchemaVersion`: version 3, then 4 | As strict | Version 3 has become the current one, with which the test would pass without an unknown version. It will do so again unnoticed at the next change of the schema, since the number is a literal. |
+| `ScenarioExplorerTest` (`b69beac2`, `bb4b071f`) | Stricter | It keeps its 500 seeds, adds 256 for the new patterns, and has a new test of the hostile modes. The 500 alone need no longer contain every earlier pattern. |
+| `FaultStateTest` (`b69beac2`, `c2203f3a`) | As strict | The expected states gain the opt-out flag, as false, and the second commit only wraps lines. No case sets that flag. |
