@@ -13,3 +13,5 @@
 **Cost.** A row in `state.db`, written at each change of a founder's backup.
 
 **Not covered.** Until a holder reaches them, the founders serve their table, as in [bug 19](bug-19-erased-founders.md#behind-a-partition). It stays if they first admit a volunteer, or change their roster and restart.
+
+`RosterBackupTest.foundersThatAreRestoredToATimeBetweenTwoGrowthsSaveNothingBehindAPartition` is expected to fail.

@@ -530,7 +530,7 @@ These verdicts are from reading, by a model that wrote none of the changes. It r
 
 ## A second reading of four further edits
 
-A model that wrote none of them read these at `61c2c3a4`, and ran the tests except `ScenarioExplorerTest`.
+A model that wrote none of them read these at `61c2c3a4`, and ran the tests that they changed.
 
 | Change | Verdict | Reason |
 |---|---|---|

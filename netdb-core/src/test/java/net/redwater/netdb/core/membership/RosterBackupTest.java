@@ -248,6 +248,26 @@ class RosterBackupTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 100_000})
     void foundersThatAreRestoredToATimeBetweenTwoGrowthsReturnToTheNetwork(long partitionMillis) {
+        restoreFoundersBetweenGrowthsBehindAPartition();
+        cluster.advanceTime(partitionMillis);
+        cluster.healPartition();
+
+        cluster.waitForAgreement(8, 20_000);
+    }
+
+    @Test
+    @KnownIssue(bug = "251", failure = "restored founders that can save")
+    void foundersThatAreRestoredToATimeBetweenTwoGrowthsSaveNothingBehindAPartition() {
+        restoreFoundersBetweenGrowthsBehindAPartition();
+
+        cluster.advanceTime(100_000);
+
+        assertThat(founders)
+                .as("restored founders that can save")
+                .noneMatch(founder -> founder.getMembership().isWritable());
+    }
+
+    private void restoreFoundersBetweenGrowthsBehindAPartition() {
         admitVolunteers(3, 4);
         cluster.advanceTime(5000);
         List<Runnable> restores =
@@ -260,10 +280,6 @@ class RosterBackupTest {
 
         restores.forEach(Runnable::run);
         founders.forEach(MembershipRouter::restart);
-        cluster.advanceTime(partitionMillis);
-        cluster.healPartition();
-
-        cluster.waitForAgreement(8, 20_000);
     }
 
     @Test
