@@ -340,7 +340,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 320: a standby whose first record was rejected withdrew the primary's record](bug-320-rejected-standby-withdraws.md)
 - [Bug 321: a delegated host's updates prevented its retirement](bug-321-updates-starve-withdrawal.md)
 - [Bug 322: after a lapse, a master key's withdrawal hides the concurrent removal of a client](bug-322-lapsed-withdrawal-hides-removal.md)
-- [Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE`](bug-323-slow-path-fails-removal.md)
+- [Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE` (partly fixed)](bug-323-slow-path-fails-removal.md)
 - [Bug 324: a publication that waited at the limit on services undid a later removal on its own router](bug-324-waiting-publication-undoes-local-removal.md)
 - [Bug 330: floodfills that alone completed a removal serve after their own removal](bug-330-partial-removal-keeps-minority-serving.md)
 - [Bug 340: after a restart of the network with one floodfill down, first publishes fail on slow paths](bug-340-provisional-answers-fail-publishes.md)

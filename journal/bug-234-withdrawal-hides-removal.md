@@ -22,7 +22,7 @@ Its tie-breaker then retires the delegations. Later calls on the router wait for
 **Still open.** A removal that signs above the first version and completes both of its stores before the withdrawal's second arrives is still hidden;
 `ConcurrentRemovalTest.savedRemovalOutlastsAWithdrawalWhoseSecondStoreIsDelayed` is expected to fail. The removal would have to sign above the retiring version, and so retire delegations itself.
 The first store is tried once ([bug 321](bug-321-updates-starve-withdrawal.md)), so a removal that follows another concurrent record can be hidden too.
-It is omitted for a public or an expired record, and after a lookup of over 2.3 s, so that slow paths can still withdraw.
-The expired case is [bug 322](bug-322-lapsed-withdrawal-hides-removal.md).
+It is omitted for a public record, and after a lookup of over 2.3 s, so that slow paths can still withdraw.
+An expired record was [bug 322](bug-322-lapsed-withdrawal-hides-removal.md).
 
 **Test.** `OverlappingWithdrawalTest`, and `ConcurrentRemovalTest` for 36 offsets between the calls.

@@ -8,6 +8,18 @@
 
 **Result.** In 12 and 7 of 20 rounds that publish was `SAVED`, and the removed client read the record. With a live record, it was `REJECTED` in all 40 rounds.
 
-**Cause.** `Publish.mayHideRemoval` requires a live record. Without one, the withdrawal is stored with the retiring version at once, and the removal has no tie-breaker.
+**Cause.** `Publish.mayHideRemoval` required a live record. Without one, the withdrawal was stored with the retiring version at once, and the removal had no tie-breaker.
 
-**Test.** `ContendedWithdrawalTest.savedRemovalOutlastsTheWithdrawalOfAnExpiredRecord` is expected to fail.
+**Fix.** Only equal versions make one of two stores see the other, and after a lapse the margin counted from each host's clock. It now counts from the record's expiry plus whole lifetimes, so the
+first store of the withdrawal ties with the removal, as for a live record. Two calls can lie on both sides of such a boundary, the expiry included. For half a margin after one, the withdrawal therefore saves both versions in turn.
+A master key's change of a delegation's record now follows that delegation's clock; it did not tie with that delegation's own change, even for a live record.
+
+**Rejected on paper.** A first version without the margin would tie too, but a concurrent renewal would pass it whenever its tie-breaker is omitted.
+Confirming no client in such a withdrawal would make every resumption need `--widen-readers`.
+
+**Cost.** After a lapse, a change of readers and a master key's withdrawal take a second store, and the withdrawal a third during 70 s of each lifetime. A change whose lookup has taken over 2.3 s keeps its single store.
+
+**Test.** `ContendedWithdrawalTest.savedRemovalOutlastsTheWithdrawalOfAnExpiredRecord` and `savedRemovalOutlastsTheFirstWithdrawal`.
+
+**Changed test.** `ConcurrentCallsTest.savedWithdrawalIsNotSignedAgainAboveALaterOne` relied on a lapse to avoid the tie-breaker. It now withdraws with a delegated key. Its assertions and times are unchanged,
+and it fails if a saved withdrawal never yields to a later one.

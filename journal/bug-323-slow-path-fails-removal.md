@@ -1,4 +1,4 @@
-# Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE`
+# Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE` (partly fixed)
 
 **Found by** a model tester, on router processes at 44da2e5c. The script fails in the same way at 54e91ca0, before the tie-breaker of [bug 38](bug-38-private-service-gains-readers.md).
 
@@ -10,6 +10,18 @@
 
 **Cause.** The host stops waiting for its lookup after 3 s. A change of readers then needs two stores, a conditional version and one with the margin, which no longer fit the timeout.
 
-**Not fixed.** With one store, the removal could replace a narrower record that the host has missed, or be passed by a renewal. Waiting for the lookup would need the tie-breaker instead. No fix was built.
+**Fix.** If three round trips do not fit, such a call no longer waits for the lookup that it would abandon. It signs the same two versions as before, 3 s earlier.
 
-**Test.** `SlowRemovalTest` is expected to fail.
+| Added uplink delay, one simulation each | 3 removals before | After |
+|---|---|---|
+| 2.3 s | `SAVED` in 8.8 s | The same |
+| 2.7 s | 2 `UNAVAILABLE` | `SAVED` in 6.3 s |
+| 3.0 s; 3.5 s; 4.0 s | `UNAVAILABLE` | `SAVED` in 7.2 s; 8.1 s; 9.2 s |
+| 4.2 to 6.0 s | `UNAVAILABLE` | `UNAVAILABLE` |
+
+**Cost.** At round trips of 2.8 to 3 s, the lookup could have answered. The change is now one [without a lookup](../docs/services.md#what-a-host-cannot-know) there too.
+
+**Still open.** Two stores do not fit above a round trip of about 4.5 s, while an update succeeds up to about 6 s. With one store, the removal could replace a narrower record that the host has missed,
+or be passed by a renewal. The second version cannot be sent before the first is saved, for the first of these reasons.
+
+**Test.** `SlowRemovalTest`. Its case with a delay of 5 s is expected to fail.

@@ -22,6 +22,9 @@ final class CheckedPublishQueue {
     /** The time that a store takes beyond its tunnel's round trip. */
     private static final long FAN_OUT_MILLIS = 1500;
 
+    /** The time that a request takes beyond its tunnel's round trip if the replicas answer at once. */
+    private static final long PROMPT_FAN_OUT_MILLIS = 300;
+
     private final ClientContext context;
     private final RecordProbe probe;
     private final Queue<Call> calls = new ArrayDeque<>();
@@ -67,8 +70,15 @@ final class CheckedPublishQueue {
                 ? context.schedule(
                         MAX_OPTIONAL_CHECK_MILLIS,
                         () -> call.checkTimer = context.schedule(computeSlowPathWaitMillis(publish), stopWaiting))
-                : context.schedule(renewalCheckMillis, stopWaiting);
+                : context.schedule(shouldSkipLookup(publish) ? 0 : renewalCheckMillis, stopWaiting);
         return call;
+    }
+
+    /** A change of readers takes two stores with or without its lookup, so waiting for one that leaves no time for them only fails the call. */
+    private boolean shouldSkipLookup(Publish publish) {
+        return 3 * (estimateRoundTripMillis() + PROMPT_FAN_OUT_MILLIS) > publish.getRemainingMillis()
+                && publish.mayStopWaitingForLookup()
+                && publish.needsSecondStoreWithoutLookup();
     }
 
     /**
@@ -76,12 +86,16 @@ final class CheckedPublishQueue {
      * as far as that leaves time for its store.
      */
     private long computeSlowPathWaitMillis(Publish withdrawal) {
-        long roundTripMillis = context.admission().getPathDelayMillis()
+        long roundTripMillis = estimateRoundTripMillis();
+        return Math.min(2 * roundTripMillis, withdrawal.getRemainingMillis() - roundTripMillis - FAN_OUT_MILLIS);
+    }
+
+    private long estimateRoundTripMillis() {
+        return context.admission().getPathDelayMillis()
                 + context.tunnels().getAllTunnels().stream()
                         .mapToLong(Tunnel::getRoundTripMillis)
                         .min()
                         .orElse(0);
-        return Math.min(2 * roundTripMillis, withdrawal.getRemainingMillis() - roundTripMillis - FAN_OUT_MILLIS);
     }
 
     /** Fails the waiting publishes, which could otherwise supersede a later publisher's record, and starts the withdrawals. */

@@ -118,6 +118,9 @@ final class Publish implements PublishOperation.Draft {
     /** Whether another host may have signed another change of readers with the version of this call's last record. */
     private boolean tieBreakerPending;
 
+    /** The versions of a concurrent change of readers, which a withdrawal saves in this order before its tie-breaker. */
+    private List<Long> tiedVersions = List.of();
+
     private boolean hasSignedAboveOtherRecord;
     private long signedVersion;
     private boolean signingStopped;
@@ -251,22 +254,34 @@ final class Publish implements PublishOperation.Draft {
         if (body != null) {
             // Without a lookup, a widening must still replace the restriction that floodfills may keep as a retirement.
             boolean changesReaders = mayRemoveReaders() || (lookupFailed && policy == ReaderPolicy.WIDEN);
-            tieBreakerPending = changesReaders && !lookupFailed && signer.hasObservedLiveRecord();
-            return recordSignature(signer.signRecord(encodedBody, changesReaders));
+            boolean mayTie = changesReaders && !lookupFailed && signer.hasObservedRecord();
+            // After a lapse the lookup is required, so a slow path would otherwise never resume with another list.
+            tieBreakerPending = mayTie && (signer.hasObservedLiveRecord() || hasTimeForTwoStores());
+            return recordSignature(
+                    mayTie && !tieBreakerPending
+                            ? signer.signChangeAboveTies(encodedBody)
+                            : signer.signRecord(encodedBody, changesReaders));
         }
         if (host != null) {
             encodedBody = host.readers().encodeWithdrawal(context.environment(), lookupFailed);
         }
-        return recordSignature(
-                tieBreakerPending
-                        ? signer.signRecord(encodedBody, true)
-                        : signer.signWithdrawal(encodedBody, arrivalMillis));
+        if (!tieBreakerPending) {
+            return recordSignature(signer.signWithdrawal(encodedBody, arrivalMillis));
+        }
+        tiedVersions = signer.computeConcurrentChangeVersions();
+        return recordSignature(signer.signKnownVersion(encodedBody, tiedVersions.get(0)));
     }
 
     @Override
     public @Nullable SignedRecord signTieBreaker() {
         if (!tieBreakerPending || findSigningFailure() != null || signer.findVersionRejection(signedVersion) != null) {
             return null;
+        }
+        for (long version : tiedVersions) {
+            if (version > signer.getPreviousVersion()
+                    && getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 2 / 3) {
+                return recordSignature(signer.signKnownVersion(encodedBody, version));
+            }
         }
         tieBreakerPending = false;
         return recordSignature(
@@ -284,6 +299,10 @@ final class Publish implements PublishOperation.Draft {
 
     boolean mayStopWaitingForLookup() {
         return !roleCheck.isReadRequired() && canSignWithoutLookup();
+    }
+
+    boolean needsSecondStoreWithoutLookup() {
+        return policy == ReaderPolicy.KEEP_RESTRICTION ? mayRemoveReaders() : clients != null;
     }
 
     /** A lookup that fails long before its timeout has read the replicas. Only the disk or a disputed time withheld its result. */
@@ -326,7 +345,7 @@ final class Publish implements PublishOperation.Draft {
         if (!lookupFailed) {
             signer.handleSuccessfulLookup();
         }
-        if (version != null && mayHideRemoval(version)) {
+        if (!lookupFailed && mayHideRemoval()) {
             tieBreakerPending = true;
             getHost().tiedWithdrawals().add(this);
         }
@@ -343,12 +362,16 @@ final class Publish implements PublishOperation.Draft {
      * A master key's withdrawal exceeds the margin of a concurrent removal of readers. So it is first saved with the version of such a
      * change, if there is time for two stores.
      */
-    private boolean mayHideRemoval(RecordProbe.Version version) {
+    private boolean mayHideRemoval() {
         return body == null
                 && parts.owner().delegation() == null
                 && getHost().readers().isRestricted()
-                && version.lapseAtMillis() > context.environment().clock().getWallTimeMillis()
-                && getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 3 / 4;
+                && signer.hasObservedRecord()
+                && hasTimeForTwoStores();
+    }
+
+    private boolean hasTimeForTwoStores() {
+        return getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 3 / 4;
     }
 
     /** Returns whether sealing this restricted record is needless, because {@code next} supersedes it and meets the same conditions. */
@@ -381,7 +404,7 @@ final class Publish implements PublishOperation.Draft {
             context.schedule(0, () -> guardedCallback.accept(failure));
             return;
         }
-        marginPending = lookupFailed && (isConditional() ? mayRemoveReaders() : clients != null);
+        marginPending = lookupFailed && needsSecondStoreWithoutLookup();
         encodeBody(nowMillis);
         SignedRecord record =
                 isConditional() ? recordSignature(signer.signConditionalRecord(encodedBody)) : signRecord();

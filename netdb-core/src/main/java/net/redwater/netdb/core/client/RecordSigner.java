@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.client;
 
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.Identity;
@@ -64,6 +66,9 @@ final class RecordSigner {
     /** The lifetime of that record, which exceeds the network's after that has been shortened. */
     private long observedLifetimeMillis;
 
+    /** The delegation that has signed that record. */
+    private @Nullable Delegation observedDelegation;
+
     RecordSigner(Environment environment, NetworkParameters parameters, Identity owner, VersionMemory versionMemory) {
         this.environment = environment;
         this.parameters = parameters;
@@ -98,6 +103,7 @@ final class RecordSigner {
         if (record.getHeader().version() >= knownVersion) {
             observedExpiryMillis = record.getHeader().expiresAtMillis();
             observedLifetimeMillis = record.getHeader().getLifetimeMillis();
+            observedDelegation = delegation;
         }
         knownVersion = Math.max(knownVersion, record.getHeader().version());
         conditionalBaseVersion = record.getHeader().version();
@@ -132,12 +138,43 @@ final class RecordSigner {
      */
     SignedRecord signRecord(byte[] body, boolean changesReaders) {
         long nowMillis = getPublishTimeMillis();
-        if (!changesReaders) {
-            return signKnownVersion(body, Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis)));
+        return signKnownVersion(
+                body,
+                changesReaders
+                        ? computeReaderChangeVersion(nowMillis)
+                        : Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis)));
+    }
+
+    /** Signs a change of readers with the version of its tie-breaker, for a call that has no time to store both. */
+    SignedRecord signChangeAboveTies(byte[] body) {
+        return signKnownVersion(body, computeReaderChangeVersion(getPublishTimeMillis()) + READER_CHANGE_STEP);
+    }
+
+    /** Returns the one or two versions that a concurrent change of the observed record's readers has, in ascending order. */
+    List<Long> computeConcurrentChangeVersions() {
+        long nowMillis = getPublishTimeMillis();
+        return Stream.of(nowMillis - getMarginMillis() / 2, nowMillis)
+                .map(this::computeReaderChangeVersion)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Hosts that change the same record get the same version, of which the replicas save at most one (R1). So the margin starts at that
+     * record's expiry, or the fewest whole lifetimes later that reach {@code signingTimeMillis}.
+     */
+    private long computeReaderChangeVersion(long signingTimeMillis) {
+        long startMillis = Math.max(signingTimeMillis, observedExpiryMillis);
+        if (hasObservedRecord()) {
+            startMillis += Math.floorMod(observedExpiryMillis - startMillis, parameters.serviceLifetimeMillis());
         }
-        // Hosts that change the same live record get the same version, of which the replicas save at most one (R1).
-        long marginVersion = getClockVersion(Math.max(nowMillis, observedExpiryMillis) + getMarginMillis(), true);
-        return signKnownVersion(body, Math.max(getPreviousVersion(), marginVersion) + 2 * READER_CHANGE_STEP);
+        long marginEndMillis = startMillis + getMarginMillis();
+        // A master key continues in the range of the observed delegation, where the versions follow that delegation's
+        // clock.
+        long marginVersion = owner.delegation() == null && observedDelegation != null
+                ? observedDelegation.getClockVersion(marginEndMillis)
+                : getClockVersion(marginEndMillis, true);
+        return Math.max(getPreviousVersion(), marginVersion) + 2 * READER_CHANGE_STEP;
     }
 
     /**
@@ -172,7 +209,13 @@ final class RecordSigner {
         return getPublishTimeMillis() < observedExpiryMillis;
     }
 
-    private SignedRecord signKnownVersion(byte[] body, long version) {
+    /** Returns whether the replicas have shown or saved a record, which may have expired. */
+    boolean hasObservedRecord() {
+        return observedExpiryMillis > 0;
+    }
+
+    /** {@code version} must exceed {@link #getPreviousVersion}. */
+    SignedRecord signKnownVersion(byte[] body, long version) {
         knownVersion = Math.min(version, maxVersion);
         return signVersion(body, knownVersion, choosePublishTimeMillis(getPublishTimeMillis()));
     }

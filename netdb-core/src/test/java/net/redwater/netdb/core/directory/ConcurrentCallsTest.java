@@ -14,6 +14,7 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.wire.RequestType;
@@ -41,19 +42,20 @@ class ConcurrentCallsTest extends HostingTestBase {
     void threeHostsSaveTheirWithdrawalsWhileTwoWitnessesAreDown() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
 
-        assertThat(callFromThreeHosts(Publisher::withdraw))
+        assertThat(callFromThreeHosts(master, Publisher::withdraw))
                 .hasSize(3)
                 .hasOnlyElementsOfType(OperationResult.Saved.class);
     }
 
     @Test
     void savedWithdrawalIsNotSignedAgainAboveALaterOne() {
-        assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
-        // The withdrawal of a live private record would also sign a tie-breaker.
+        // A master key's withdrawal of a private record would also sign a tie-breaker.
+        ServiceIdentity key = delegateKey();
+        assertSaved(new Host(key).publishOnce(createRestrictedBody(1, 0)));
         fixture.advanceTime(LIFETIME_MILLIS + 10_000);
 
         long startMillis = fixture.getWallMillis();
-        assertFirstSignaturesSaved(callFromThreeHosts(Publisher::withdraw), startMillis);
+        assertFirstSignaturesSaved(callFromThreeHosts(key, Publisher::withdraw), startMillis);
     }
 
     @Test
@@ -126,10 +128,12 @@ class ConcurrentCallsTest extends HostingTestBase {
 
     private List<OperationResult> publishFromThreeHosts(ServiceRecord record) {
         return callFromThreeHosts(
+                master,
                 (publisher, callback) -> publisher.publishService(record, ReaderPolicy.KEEP_RESTRICTION, callback));
     }
 
-    private List<OperationResult> callFromThreeHosts(BiConsumer<Publisher, Consumer<OperationResult>> call) {
+    private List<OperationResult> callFromThreeHosts(
+            ServiceIdentity key, BiConsumer<Publisher, Consumer<OperationResult>> call) {
         fixture.table
                 .getReplicas(fixture.routingKey)
                 .senior()
@@ -137,7 +141,7 @@ class ConcurrentCallsTest extends HostingTestBase {
                 .forEach(witness -> fixture.floodfills.get(witness).host.crashProcess());
         List<OperationResult> results = new ArrayList<>();
         for (int count = 0; count < 3; count++) {
-            call.accept(new Host(master).publisher, results::add);
+            call.accept(new Host(key).publisher, results::add);
             fixture.advanceTime(700);
         }
         fixture.advanceTime(10_000);

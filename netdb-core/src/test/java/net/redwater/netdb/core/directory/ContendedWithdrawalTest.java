@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.Endpoint;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A master key withdraws a private service while another host publishes it. */
 class ContendedWithdrawalTest extends HostingTestBase {
@@ -32,7 +35,6 @@ class ContendedWithdrawalTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "322", failure = REMOVED_CLIENT)
     void savedRemovalOutlastsTheWithdrawalOfAnExpiredRecord() {
         Host removingHost = new Host(master);
         Host withdrawingHost = new Host(master);
@@ -51,6 +53,51 @@ class ContendedWithdrawalTest extends HostingTestBase {
 
             assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
         }
+    }
+
+    /** Each round has a new fixture, because the versions after a first withdrawal no longer follow the clock. */
+    @ParameterizedTest(name = "delegated key: {0}, age of the record: {1} lifetimes and {2} ms")
+    @CsvSource({
+        "false, 1, 10000",
+        "false, 3, 300000",
+        "false, 1, -300",
+        "false, 3, -300",
+        "true, 0, 10000",
+        "true, 3, 300000"
+    })
+    void savedRemovalOutlastsTheFirstWithdrawal(boolean isDelegated, int lifetimeCount, long extraAgeMillis) {
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 100) {
+            new ContendedWithdrawalTest()
+                    .assertRemovalOutlastsWithdrawal(
+                            isDelegated, lifetimeCount * LIFETIME_MILLIS + extraAgeMillis, delayMillis);
+        }
+    }
+
+    /** The removal begins {@code ageMillis} after the last renewal, and the withdrawal {@code delayMillis} later. */
+    private void assertRemovalOutlastsWithdrawal(boolean isDelegated, long ageMillis, long delayMillis) {
+        ServiceIdentity key =
+                isDelegated ? fixture.records.delegate(fixture.getWallMillis(), TestRecords.DAY_MILLIS) : master;
+        Host removingHost = new Host(key);
+        Host withdrawingHost = new Host(master);
+        assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
+        fixture.advanceTime(2 * LIFETIME_MILLIS);
+        long renewalMillis = fixture.getWallMillis();
+        assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
+        fixture.advanceTime(renewalMillis + ageMillis - fixture.getWallMillis());
+        fixture.network.setDelayMillis(100);
+
+        removingHost.startPublish(createRestrictedBody(2, 0));
+        fixture.advanceTime(delayMillis);
+        withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+        fixture.advanceTime(10_000);
+
+        assertSaved(withdrawingHost.results.get(0));
+        if (!isDelegated || removingHost.results.get(0) instanceof OperationResult.Saved) {
+            assertSaved(removingHost.results.get(0));
+            assertThat(withdrawingHost.publishOnce(createRestrictedBody(3, 0, 1)))
+                    .isEqualTo(WIDENED);
+        }
+        assertSaved(withdrawingHost.publishOnce(createRestrictedBody(3, 0)));
     }
 
     /** Sets the one-way delay of the datagrams to and from {@code host}. All others take 10 ms. */

@@ -14,8 +14,10 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The host's uplink delays every datagram, so that a call has time for two round trips but not for three. */
+/** The host's uplink delays every datagram, so that a call has no time for three round trips. */
 class SlowRemovalTest {
     private static final int HOST_INDEX = 20;
 
@@ -36,15 +38,25 @@ class SlowRemovalTest {
             })
             .start();
 
+    @ParameterizedTest
+    @ValueSource(longs = {2700, 3000, 4000})
+    void removalIsSavedIfTwoRoundTripsFit(long delayMillis) {
+        assertRemovalIsSavedWhereAnUpdateIs(delayMillis);
+    }
+
     @Test
     @KnownIssue(bug = "323", failure = "result of the removal")
-    void removalIsSavedWhereAnUpdateIs() {
+    void removalIsSavedIfOnlyOneRoundTripFits() {
+        assertRemovalIsSavedWhereAnUpdateIs(5000);
+    }
+
+    private void assertRemovalIsSavedWhereAnUpdateIs(long delayMillis) {
         ClientPublicKey client =
                 ClientKey.of(network.getCrypto().hash(new byte[1])).derivePublicKey(network.getCrypto());
         ServiceRecord record = network.createRecord().withAuthorizedClients(List.of(client));
         Publisher publisher = network.getRouter(HOST_INDEX).getPublisher(network.createService());
         assertThat(publishRecord(publisher, record)).isInstanceOf(OperationResult.Saved.class);
-        uplinkDelayMillis = 3000;
+        uplinkDelayMillis = delayMillis;
         network.advanceTime(200_000);
         // The first call builds the tunnels.
         publishRecord(publisher, record);
