@@ -1,6 +1,6 @@
 # Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel
 
-Found by a model tester, on unchanged router processes of 29f4b3d1. The provisional answers of [bug 22](bug-22-restores-and-lost-copies.md) are incomplete.
+Found by a model tester, on unchanged router processes of 29f4b3d1. The provisional answers of [bug 22](bug-22-restores-and-lost-copies.md) were incomplete.
 
 **Promise.** No lookup is stale without hostile replicas (`docs/guarantees.md`). By that fix, a reader finds the saved version if one of its last relays reaches a holder.
 
@@ -15,4 +15,10 @@ Found by a model tester, on unchanged router processes of 29f4b3d1. The provisio
 **Cause.** The first attempt ends at its quorum of restored replicas, without waiting for the missing one. `SentAttempts.haveAllTunnelsResponded` counts that tunnel all the same, so only
 the other 3 ask the holder. If their last relays are restored floodfills, the lookup ends with the stale version.
 
-**Test.** `ProvisionalAnswerTest.readerAsksTheLastHolderThroughItsFirstTunnelToo`, expected to fail. Its lookups find the second version if the reader makes further attempts.
+**Fix.** `MissingReplicaSearch` counts a tunnel only for an attempt that was sent after the provisional answers, and the lookup prefers the other tunnels. A tunnel whose first hop is the
+only missing replica cannot ask it, and is not preferred. These attempts follow each other without a backoff, so that the fifth fits in the half of the timeout that
+[bug 340](bug-340-provisional-answers-fail-publishes.md) leaves them.
+
+**Test.** `ProvisionalAnswerTest.readerAsksTheLastHolderThroughItsFirstTunnelToo`.
+
+**Cost.** While answers are provisional and the missing replica is down, a lookup takes 5 attempts instead of 4.

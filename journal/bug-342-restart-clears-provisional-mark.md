@@ -1,6 +1,6 @@
 # Bug 342: a restart of a restored replica ends its provisional answers
 
-Found by a model tester, on unchanged router processes of 29f4b3d1. The provisional answers of [bug 22](bug-22-restores-and-lost-copies.md) are incomplete.
+Found by a model tester, on unchanged router processes of 29f4b3d1. The provisional answers of [bug 22](bug-22-restores-and-lost-copies.md) were incomplete.
 
 **Promise.** No lookup is stale without hostile replicas (`docs/guarantees.md`). Answers stay provisional until the missing replica is reconciled (`docs/protocol/directory.md`).
 
@@ -12,4 +12,9 @@ Without the restarts, 0 and 16 were stale, which we attribute to bug 341.
 **Cause.** `CatchUp.closedGapsByUnheardPosition` is only in memory, and peers do not learn it. The restarted replica closes its gap with a read of ready peers, whose own answers are
 provisional, and answers without the mark. Fewer than f + 1 marks remain.
 
-**Test.** `ProvisionalAnswerTest.restartsOfSingleReplicasKeepAnswersProvisional`, expected to fail. It passes without the restarts.
+**Fix.** A replica's coverage lists the positions for whose keys it is provisional. A gap whose read needs such peers, for a replica that it has not heard either, leaves the mark too.
+That holds for every cause of a gap. Storing the mark would not have served a lost disk or a successor. A liar's list has no effect while the others make a read, and else it only slows lookups.
+
+**Test.** `ProvisionalAnswerTest.restartsOfSingleReplicasKeepAnswersProvisional`, also with one erased disk.
+
+**Cost.** The slower lookups of provisional answers outlast a rolling restart, until the missing replica returns or is removed. The coverage has an optional last list, which earlier builds refuse.

@@ -7,8 +7,12 @@ import net.redwater.netdb.core.tunnel.Tunnel;
 
 /** One request of an operation, through one tunnel. {@code index} counts from 0; the times are monotonic. */
 record Attempt(int index, Tunnel tunnel, long startMillis, long deadlineMillis) {
-    /** The first hop knows the origin's address, so it must not also receive the key as a replica (R11). */
     boolean canReach(Contact floodfill) {
+        return canReach(tunnel, floodfill);
+    }
+
+    /** The first hop knows the origin's address, so it must not also receive the key as a replica (R11). */
+    static boolean canReach(Tunnel tunnel, Contact floodfill) {
         List<RecordKey> relayKeys = tunnel.getRelayKeys();
         return relayKeys.isEmpty() || !relayKeys.get(0).equals(floodfill.routerKey());
     }

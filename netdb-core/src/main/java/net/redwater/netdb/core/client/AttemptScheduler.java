@@ -42,6 +42,11 @@ final class AttemptScheduler {
         /** Returns whether the floodfill table is recent enough for an attempt (R8). */
         boolean isTableUsable();
 
+        /** Returns whether the result waits for an attempt through {@code tunnel}, even if that has responded before. */
+        default boolean prefersTunnel(Tunnel tunnel) {
+            return false;
+        }
+
         /** Returns the request for {@code attempt}, or null if its tunnel can reach no replica that is needed. */
         @Nullable
         Request createRequest(Attempt attempt);
@@ -281,7 +286,7 @@ final class AttemptScheduler {
     }
 
     private @Nullable Tunnel selectTunnel(boolean afterLoss) {
-        return operation.isTableUsable() ? attempts.selectTunnel(afterLoss) : null;
+        return operation.isTableUsable() ? attempts.selectTunnel(afterLoss, operation::prefersTunnel) : null;
     }
 
     private void sendAttempt(Tunnel tunnel) {

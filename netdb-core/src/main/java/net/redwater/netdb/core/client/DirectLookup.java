@@ -53,9 +53,8 @@ final class DirectLookup {
             return createFirstRequest(attempt, groups, timeoutMillis);
         }
         // If no answer is missing, the last one came while it could not end the lookup, as with an unverified clock.
-        boolean asksAll = rolledBack
-                || groups.getMembers().stream()
-                        .allMatch(member -> tally.isAnswerCounted(groups, member) || tally.isProvenFaulty(member));
+        boolean asksAll =
+                rolledBack || groups.getMembers().stream().noneMatch(member -> tally.isMissing(groups, member));
         // A last relay fetches only the first attachments that are offered, so fast Sybils can displace the seniors'
         // record. Lost attempts do not count, or a broken tunnel could take every turn of one kind.
         boolean seniorsOnly = responseCount % 2 == 0

@@ -24,6 +24,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private final RoutingKey routingKey;
     private final ReadTally tally;
     private final DirectLookup direct;
+    private final MissingReplicaSearch search;
     private final AttemptScheduler scheduler;
     private final long startMillis;
     private final int clockRevision;
@@ -83,6 +85,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         routingKey = context.network().getRoutingKeyAt(environment.crypto(), target.getKey(), startWallMillis);
         tally = new ReadTally(context, target, startWallMillis);
         direct = new DirectLookup(routingKey, tally);
+        search = new MissingReplicaSearch(tally);
         Backoff backoff = new Backoff(environment.random(), INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         scheduler = new AttemptScheduler(
                 context,
@@ -109,10 +112,16 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return context.membership().getTableState() != TableState.JOINING;
     }
 
+    @Override
+    public boolean prefersTunnel(Tunnel tunnel) {
+        return readGroups != null && search.needsAttempt(tunnel, getGroups());
+    }
+
     /** A key that is hot is asked of its replicas only once, and only by the share of lookups that they have room for. */
     @Override
     public @Nullable Request createRequest(Attempt attempt) {
         ReplicaGroups groups = getGroups();
+        search.recordAttempt(attempt, groups);
         Referral referral = getReferral();
         if (referral.isHot() && (state == State.ASKING_PROXIES || attempt.index() > 0)) {
             if (proxied == null) {
@@ -140,6 +149,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     public boolean handleResponse(Attempt attempt, Response response) {
         ReplicaGroups groups = getGroups();
         boolean wasHot = getReferral().isHot();
+        boolean isTunnelSearched = search.recordResponse(attempt);
         if (proxied != null && proxied.hasSent(attempt)) {
             proxied.handleResponse(attempt, response, groups);
         } else {
@@ -165,7 +175,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
         int previousProgress = progress;
         progress = Math.max(progress, tally.measureProgress(groups));
-        return progress > previousProgress || wasHot != getReferral().isHot();
+        return progress > previousProgress
+                || (sufficient && isTunnelSearched)
+                || wasHot != getReferral().isHot();
     }
 
     @Override
@@ -224,7 +236,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
         long responseMillis =
                 context.getMonotonicMillis() + 2 * attempt.tunnel().getRoundTripMillis();
         return tally.isProvisional(groups)
-                && !scheduler.haveAllTunnelsResponded()
+                && (!scheduler.haveAllTunnelsResponded()
+                        || context.tunnels().getTunnels().stream().anyMatch(this::prefersTunnel))
                 && responseMillis - startMillis <= AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2;
     }
 

@@ -142,8 +142,12 @@ final class ReadTally {
                 member -> replies.findReply(member) instanceof DirectoryReply.Answer answer && answer.provisional();
         return (QuorumPolicy.getHonestQuorum(groups.closest()).isMet(isProvisional)
                         || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(isProvisional))
-                && !groups.getMembers().stream()
-                        .allMatch(member -> isAnswerCounted(groups, member) || isProvenFaulty(member));
+                && groups.getMembers().stream().anyMatch(member -> isMissing(groups, member));
+    }
+
+    /** Returns whether {@code replica} has no answer that counts, and may still give one. */
+    boolean isMissing(ReplicaGroups groups, Contact replica) {
+        return !isAnswerCounted(groups, replica) && !isProvenFaulty(replica);
     }
 
     /** Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -148,13 +149,20 @@ final class SentAttempts {
         return !getLatest().attempt.tunnel().isWorking() && !knownTunnels.containsAll(pool.getTunnels());
     }
 
-    /** Returns the first tunnel among those that have the least in common with earlier attempts. */
+    /**
+     * Returns the first tunnel among those that have the least in common with earlier attempts.
+     *
+     * @param isPreferred restricts the choice if it holds for any tunnel, unless {@code afterLoss}
+     */
     @Nullable
-    Tunnel selectTunnel(boolean afterLoss) {
+    Tunnel selectTunnel(boolean afterLoss, Predicate<Tunnel> isPreferred) {
+        List<Tunnel> candidates = afterLoss ? getCandidatesAfterLoss() : pool.getTunnels();
+        List<Tunnel> preferredTunnels =
+                afterLoss ? List.of() : candidates.stream().filter(isPreferred).toList();
         Tunnel selected = null;
         int selectedPenalty = Integer.MAX_VALUE;
         int selectedLoad = 0;
-        for (Tunnel tunnel : afterLoss ? getCandidatesAfterLoss() : pool.getTunnels()) {
+        for (Tunnel tunnel : preferredTunnels.isEmpty() ? candidates : preferredTunnels) {
             int penalty = 0;
             for (SentAttempt sent : attempts) {
                 penalty += sent.getPenalty(tunnel) + (shareFloodfillFirstHop(sent.attempt.tunnel(), tunnel) ? 1 : 0);

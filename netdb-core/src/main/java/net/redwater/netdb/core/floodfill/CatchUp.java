@@ -34,7 +34,7 @@ final class CatchUp {
     /** The monotonic time at which a publisher last stored the held version of a key, while the key was in a gap. */
     private final Map<RoutingKey, Long> publishMillisByKey = new BoundedMap<>(MAX_PUBLISHED_KEY_COUNT);
 
-    /** For each replica that was missing when restarted disks were counted, one of the gaps that closed without it. */
+    /** For each replica that was missing when restarted disks or provisional peers were counted, one of the gaps that closed without it. */
     private final Map<Long, Gap> closedGapsByUnheardPosition = new HashMap<>();
 
     /** The gaps are evaluated again only at this time, or for a new report, because an outage may leave hundreds open for long. */
@@ -97,7 +97,8 @@ final class CatchUp {
                 long overdueMillis = gap.startMillis() + GapEvaluator.SLOW_PEER_TIMEOUT_MILLIS;
                 nextGapEvaluationMillis =
                         Math.min(nextGapEvaluationMillis, nowMillis < overdueMillis ? overdueMillis : endMillis);
-            } else if (gap.isRestart() && (evaluator.isNetworkRestart() || !evaluator.hasReadyQuorum(gap))) {
+            } else if ((gap.isRestart() && (evaluator.isNetworkRestart() || !evaluator.hasReadyQuorum(gap)))
+                    || evaluator.dependsOnProvisionalPeers(gap)) {
                 // The restarts may have been rollbacks, also those of the replicas that are ready by now. Only the
                 // missing peers can show that.
                 antiEntropy.expediteFirstReports();
@@ -116,7 +117,7 @@ final class CatchUp {
         return openGaps;
     }
 
-    /** Returns the replicas that were missing when restarted disks were counted, until they are copied or their records have expired. */
+    /** Returns the replicas that were missing when restarted disks or provisional peers were counted, until they are copied or their records have expired. */
     Set<Long> findUnheardPositions() {
         closedGapsByUnheardPosition.entrySet().removeIf(entry -> {
             SessionReport report = antiEntropy.findReport(entry.getKey());

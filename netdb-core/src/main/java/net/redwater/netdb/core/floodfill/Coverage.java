@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -14,13 +15,15 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param ranges the ranges in the tables that readers may be using
  * @param formerRanges ranges that this process has left without losing a record, so that its successors can still count it
  * @param keptRanges the former ranges of earlier processes, which are complete unless a restart was a rollback
+ * @param unheardPositions the replicas for whose keys its answers are provisional
  */
 record Coverage(
         List<ReplicaRange> ranges,
         List<ReplicaRange> formerRanges,
         List<ReplicaRange> keptRanges,
-        List<Exclusion> exclusions) {
-    static final Coverage NONE = new Coverage(List.of(), List.of(), List.of(), List.of());
+        List<Exclusion> exclusions,
+        List<Long> unheardPositions) {
+    static final Coverage NONE = new Coverage(List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** A restart opens hundreds of gaps, which close together. Peers need to tell apart only the few that stay open. */
     private static final int MAX_RESTART_EXCLUSION_COUNT = 64;
@@ -83,9 +86,14 @@ record Coverage(
                 reader.readList(() -> ReplicaRange.read(reader)),
                 reader.readList(() -> ReplicaRange.read(reader)),
                 reader.readList(() -> ReplicaRange.read(reader)),
-                reader.readList(() -> Exclusion.read(reader)));
+                reader.readList(() -> Exclusion.read(reader)),
+                reader.getRemaining() == 0 ? List.of() : reader.readList(reader::readLong));
         reader.requireEnd();
         return coverage;
+    }
+
+    Coverage withUnheardPositions(Collection<Long> positions) {
+        return new Coverage(ranges, formerRanges, keptRanges, exclusions, List.copyOf(positions));
     }
 
     /** Encodes what concerns {@code range}. To fit in {@code maxBytes}, it claims less readiness, or none. */
@@ -171,10 +179,13 @@ record Coverage(
 
     private byte[] encode(List<Exclusion> encodedExclusions) {
         ByteWriter writer = new ByteWriter();
-        return writer.writeList(ranges, range -> range.write(writer))
+        writer.writeList(ranges, range -> range.write(writer))
                 .writeList(formerRanges, range -> range.write(writer))
                 .writeList(keptRanges, range -> range.write(writer))
-                .writeList(encodedExclusions, exclusion -> exclusion.write(writer))
-                .toByteArray();
+                .writeList(encodedExclusions, exclusion -> exclusion.write(writer));
+        if (!unheardPositions.isEmpty()) {
+            writer.writeList(unheardPositions, writer::writeLong);
+        }
+        return writer.toByteArray();
     }
 }

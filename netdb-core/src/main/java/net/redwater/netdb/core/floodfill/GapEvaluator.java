@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,9 +35,28 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
 
     /** Returns whether ready replicas make a read for {@code gap}, so that no restarted disk has to be trusted. */
     boolean hasReadyQuorum(Gap gap) {
+        return hasReadyQuorum(gap, Set.of());
+    }
+
+    /** Returns whether a read for {@code gap} needs a peer whose own answers are provisional for a replica that is unheard here too. */
+    boolean dependsOnProvisionalPeers(Gap gap) {
+        List<Long> unheardPositions = findUnheardPositions(gap, gap.region());
+        Set<Long> provisionalPositions = new HashSet<>();
+        for (long position : gap.getAllPositions()) {
+            Coverage coverage = findCoverage(gap, gap.region(), position);
+            if (coverage != null && !Collections.disjoint(coverage.unheardPositions(), unheardPositions)) {
+                provisionalPositions.add(position);
+            }
+        }
+        return !provisionalPositions.isEmpty() && !hasReadyQuorum(gap, provisionalPositions);
+    }
+
+    private boolean hasReadyQuorum(Gap gap, Set<Long> excludedPositions) {
         return gap.sources().stream()
                 .anyMatch(groups -> QuorumPolicy.isRead(
-                        groups, member -> isCounted(gap, gap.region(), groups, member.getPosition(), false)));
+                        groups,
+                        member -> !excludedPositions.contains(member.getPosition())
+                                && isCounted(gap, gap.region(), groups, member.getPosition(), false)));
     }
 
     /** Returns the floodfills with which another session may help to close {@code gap}. */

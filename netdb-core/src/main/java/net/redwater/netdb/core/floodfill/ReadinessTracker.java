@@ -204,7 +204,9 @@ final class ReadinessTracker {
     }
 
     Coverage getCoverage() {
-        return isDiskUsable() ? coverage : new Coverage(List.of(), List.of(), List.of(), coverage.exclusions());
+        return isDiskUsable()
+                ? coverage.withUnheardPositions(catchUp.findUnheardPositions())
+                : new Coverage(List.of(), List.of(), List.of(), coverage.exclusions(), List.of());
     }
 
     /** Returns why some keys of the current range are refused, as a sentence for the operator. */
@@ -444,7 +446,8 @@ final class ReadinessTracker {
                                 evaluator.findUnheardPositions(gap, gap.region()).stream()
                                         .filter(position -> !gap.isRestart() && !gap.isCurrentMember(position))
                                         .toList()))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     private void updatePeers(ReplicaRange ownRange) {

@@ -50,7 +50,7 @@ class SentAttemptsTest {
 
         attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0));
 
-        assertThat(attempts.selectTunnel(false)).isEqualTo(tunnels.get(2));
+        assertThat(attempts.selectTunnel(false, candidate -> false)).isEqualTo(tunnels.get(2));
     }
 
     @Test
@@ -64,7 +64,7 @@ class SentAttemptsTest {
 
         List<Tunnel> selectedTunnels = new ArrayList<>();
         for (int index = 0; index < 7; index++) {
-            selectedTunnels.add(attempts.selectTunnel(true));
+            selectedTunnels.add(attempts.selectTunnel(true, candidate -> false));
             attempts.addAttempt(new Attempt(index, selectedTunnels.get(index), 0, 0));
         }
 

@@ -22,8 +22,9 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls after a restart of the network during which one floodfill was unreachable. */
 class ProvisionalAnswerTest {
@@ -52,7 +53,6 @@ class ProvisionalAnswerTest {
     }
 
     @Test
-    @KnownIssue(bug = "341", failure = "lookup with one last relay that reaches the holder")
     void readerAsksTheLastHolderThroughItsFirstTunnelToo() {
         RestoredNetwork restored = restoreAllButOneFloodfill();
 
@@ -79,12 +79,15 @@ class ProvisionalAnswerTest {
         }
     }
 
-    @Test
-    @KnownIssue(bug = "342", failure = "lookup after the single restarts")
-    void restartsOfSingleReplicasKeepAnswersProvisional() {
+    @ParameterizedTest(name = "the first loses its disk: {0}")
+    @ValueSource(booleans = {false, true})
+    void restartsOfSingleReplicasKeepAnswersProvisional(boolean isDiskErased) {
         RestoredNetwork restored = restoreAllButOneFloodfill();
         for (SimulatedRouter replica : restored.network.getRouters().subList(1, FLOODFILL_COUNT)) {
             replica.crash();
+            if (isDiskErased && replica.getIndex() == 1) {
+                replica.eraseDisk();
+            }
             replica.start();
             restored.network.advanceTime(8000);
         }
