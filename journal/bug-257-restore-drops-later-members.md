@@ -11,9 +11,24 @@ refused the later members' `RECONCILE` before they read its proof.
 **Attempt, which is kept.** A proof counts whoever sends it, and a floodfill that finds itself removed runs a last session with every peer. If all replicas get their proofs
 together, lookups are `UNAVAILABLE`: `LateRollbackProofTest.volunteerThatARestoreHasDroppedProvesItWhenItReturns`. It costs one request per peer at each removal.
 
+**Proofs before the catch-up ends.** With that attempt alone, answers were wrong until a later member polled, for up to 25 s. They stayed wrong if its periodic sessions proved single replicas
+meanwhile. Now `ProofSender` sends a peer its token when a probe shows that it has restarted without asking for it, and sends all peers theirs when one begins to refuse. A floodfill
+probes one peer a second, and no restart's gap closes in under 3 s. `restoreToBeforeAnAdmissionDeniesNoRecord` passes with that.
+
+Networks with a false `NOT_FOUND`, of 16 simulated ones with 14 restored floodfills and one later member:
+
+| The restored floodfills | Before: at once; 40 s later | After |
+|---|---|---|
+| Are down for 0.5 s | 12; 10 | 0; 0 |
+| Start 0.6 s apart | 2; 2 | 0; 0 |
+| Are down for 20 s | 0; 0 | 0; 0 |
+| Are cut off from the later member for 8 s; lookups from 5 s after that | 0; 0 | 0; 0 |
+
+A restart costs one request from each peer that probes the floodfill before that has asked it for its token. A peer that begins to refuse costs one request to every other. No format changes.
+
 **What stays open.**
 
 | Part | Why | Test that is expected to fail |
 |---|---|---|
-| Answers are wrong until a later member polls, for up to 25 s. They stay wrong if its periodic sessions prove single replicas meanwhile. | Those catch up from the others, and are then sources for them. Nothing revokes readiness when its source is proven. | `restoreToBeforeAnAdmissionDeniesNoRecord` |
+| Answers stay wrong if a later member reaches only some restored floodfills at first. | Those catch up from the others, and are then sources for them. Nothing revokes readiness when its source is proven. A rule for that was not built: peers cannot verify a proof, so liars could reopen the gaps of every replica that once had a new disk, which would fail lookups inside promise 1. | `proofsThatArriveInTwoRoundsDenyNoRecord` |
 | The later members are dropped until they are admitted again. | No fix was built. Restored floodfills would have to adopt members from a minority's word. | `volunteerStaysListedAfterARestoreToBeforeItsAdmission` |

@@ -59,15 +59,7 @@ final class AntiEntropy {
         if (newRange.isEmpty() && !range.isEmpty()) {
             // The peers may have dropped this floodfill because they were restored, which the tokens in a last session
             // prove.
-            peersByPosition
-                    .values()
-                    .forEach(peer -> reconciler.reconcileRange(
-                            peer.contact,
-                            new Reconciler.Progress(),
-                            range,
-                            false,
-                            routingKey -> Set.of(),
-                            report -> {}));
+            peersByPosition.values().forEach(peer -> reconciler.reconcileOnce(peer.contact, range));
         }
         range = newRange;
         peersByPosition.forEach((position, peer) -> {
@@ -82,6 +74,12 @@ final class AntiEntropy {
 
     Set<Long> getPeerPositions() {
         return Collections.unmodifiableSet(peersByPosition.keySet());
+    }
+
+    @Nullable
+    Contact findContact(long position) {
+        Peer peer = peersByPosition.get(position);
+        return peer == null ? null : peer.contact;
     }
 
     /** Returns a number that grows with each report that says something new, or is the first after a requested start. */

@@ -17,6 +17,7 @@ record CounterHandler(Placement placement, DiskVerifier diskVerifier) implements
         }
         ByteWriter reply = new ByteWriter(WriteToken.BYTES);
         diskVerifier.getToken(position).write(reply);
+        diskVerifier.recordSentToken(position);
         diskVerifier.storeToken(position, query.token(), durable -> {
             if (durable) {
                 request.reply(reply.toByteArray(), null);

@@ -39,6 +39,9 @@ final class DiskVerifier {
     /** For each peer that this process has heard, whether they have restarted together. */
     private final Map<Long, Boolean> jointRestartsByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
 
+    /** For each peer, the monotonic time at which this process last sent it the token that it remembers of it. */
+    private final Map<Long, Long> sentMillisByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
+
     private LongConsumer listener = peerPosition -> {};
     private boolean rolledBack;
     private boolean saveScheduled;
@@ -107,7 +110,21 @@ final class DiskVerifier {
         return tokensByPosition.getOrDefault(peerPosition, WriteToken.NONE);
     }
 
+    /**
+     * Returns whether a token of the peer is remembered, and has not been sent to it since {@code sinceMillis}. The catch-up after
+     * this floodfill's own start sends all tokens.
+     */
+    boolean hasUnsentToken(long peerPosition, long sinceMillis) {
+        return tokensByPosition.containsKey(peerPosition)
+                && sentMillisByPosition.getOrDefault(peerPosition, startMillis) < sinceMillis;
+    }
+
+    void recordSentToken(long peerPosition) {
+        sentMillisByPosition.put(peerPosition, environment.clock().getMonotonicMillis());
+    }
+
     WriteToken.Exchange createTokens(long peerPosition) {
+        recordSentToken(peerPosition);
         WriteToken own = createOwnToken();
         // A new counter would replace the one that the peer remembers, which may prove a rollback.
         return new WriteToken.Exchange(

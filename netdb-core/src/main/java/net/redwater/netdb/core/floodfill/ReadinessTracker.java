@@ -109,6 +109,9 @@ final class ReadinessTracker {
         this.state = state;
         this.diskVerifier = diskVerifier;
         antiEntropy = new AntiEntropy(environment, reconciler, () -> !state.gaps.isEmpty(), this::handleProgress);
+        ProofSender proofSender = new ProofSender(environment.clock(), diskVerifier, reconciler, antiEntropy);
+        reconciler.setReplyListener(proofSender::handleReply);
+        membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
         catchUp = new CatchUp(
                 environment.clock(), state::getSuspendedMillis, parameters, antiEntropy, this::createEvaluator);
         catchUpCounter = environment

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -50,6 +52,12 @@ final class Reconciler {
     private final RecordStore store;
     private final DiskVerifier diskVerifier;
     private final FetchPacer pacer;
+    private ReplyListener replyListener = (peerPosition, isRefusal) -> {};
+
+    /** Learns of each reply to RECONCILE. {@code isRefusal} is whether the peer has not found this floodfill in its tables. */
+    interface ReplyListener {
+        void handleReply(long peerPosition, boolean isRefusal);
+    }
 
     /** What the sessions with one peer carry over: how far its log has been copied. */
     static final class Progress {
@@ -83,6 +91,15 @@ final class Reconciler {
         this.admission = admission;
         this.store = store;
         this.diskVerifier = diskVerifier;
+    }
+
+    void setReplyListener(ReplyListener listener) {
+        replyListener = listener;
+    }
+
+    /** Starts a session without a report. With an empty {@code range}, it only exchanges the tokens. */
+    void reconcileOnce(Contact peer, ReplicaRange range) {
+        reconcileRange(peer, new Progress(), range, false, routingKey -> Set.of(), report -> {});
     }
 
     /**
@@ -206,6 +223,8 @@ final class Reconciler {
         }
 
         private void handlePage(ReconcileQuery query, Response.Reply response) {
+            replyListener.handleReply(
+                    peer.getPosition(), Arrays.equals(response.payload(), new DirectoryReply.NotReady().encode()));
             ReconcileReply reply;
             try {
                 reply = ReconcileReply.decode(response.payload());

@@ -401,6 +401,11 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public void setPeerStartListener(Prober.StartListener listener) {
+        prober.setStartListener(listener);
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership;
 
 import java.util.List;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -121,6 +122,9 @@ public interface MembershipView {
 
     /** Reports that this floodfill refers the lookups of {@code routingKey} to {@code proxyCount} proxies (O6). */
     default void reportHotKey(RoutingKey routingKey, int proxyCount) {}
+
+    /** Sets the listener that learns from each reply to a probe since when that peer has run. Only a floodfill sends any. */
+    default void setPeerStartListener(Prober.StartListener listener) {}
 
     /** Runs {@code listener} after each change of the tables or of one of the conditions above. */
     void addListener(Runnable listener);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
@@ -12,6 +14,9 @@ import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import net.redwater.netdb.testing.KnownIssue;
@@ -57,7 +62,7 @@ class LateRollbackProofTest {
     void volunteerThatARestoreHasDroppedProvesItWhenItReturns() {
         Fixture fixture = new Fixture(1);
         List<ServiceIdentity> services = fixture.restoreToBeforeAnAdmission();
-        fixture.network.partitionRouters(List.of(fixture.floodfills.get(fixture.floodfills.size() - 1)));
+        fixture.network.partitionRouters(List.of(fixture.getLatestVolunteer()));
         fixture.network.advanceTime(40_000);
 
         fixture.network.removePartitions();
@@ -68,9 +73,7 @@ class LateRollbackProofTest {
                 .doesNotContain(OperationResult.Status.NOT_FOUND);
     }
 
-    /** In about one network of nine, the volunteer polls before the catch-up ends. */
     @Test
-    @KnownIssue(bug = "257", failure = "lookups after the restore")
     void restoreToBeforeAnAdmissionDeniesNoRecord() {
         for (long seed = 1; seed <= 4; seed++) {
             Fixture fixture = new Fixture(seed);
@@ -81,6 +84,26 @@ class LateRollbackProofTest {
                     .as("lookups after the restore")
                     .doesNotContain(OperationResult.Status.NOT_FOUND);
         }
+    }
+
+    /** The first floodfills catch up from the others, which are proven later and catch up from the first. */
+    @Test
+    @KnownIssue(bug = "257", failure = "lookups after all proofs")
+    void proofsThatArriveInTwoRoundsDenyNoRecord() {
+        Fixture fixture = new Fixture(1);
+        List<ServiceIdentity> services = fixture.restoreToBeforeAnAdmission();
+        fixture.floodfills
+                .subList(3, FOUNDER_COUNT + 1)
+                .forEach(router -> fixture.endpointsWithoutVolunteerLink.add(
+                        router.getContact().endpoint()));
+        fixture.network.advanceTime(10_000);
+
+        fixture.endpointsWithoutVolunteerLink.clear();
+        fixture.network.advanceTime(40_000);
+
+        assertThat(fixture.lookUpServices(services))
+                .as("lookups after all proofs")
+                .doesNotContain(OperationResult.Status.NOT_FOUND);
     }
 
     @Test
@@ -101,6 +124,9 @@ class LateRollbackProofTest {
         final SimulatedRouter host;
         final SimulatedRouter reader;
 
+        /** Every datagram that the latest volunteer sends to these is lost. */
+        final Set<Endpoint> endpointsWithoutVolunteerLink = new HashSet<>();
+
         Fixture(long seed) {
             NetworkParameters defaults = NetworkParameters.createDefault(1);
             network = SimulatedNetwork.builder()
@@ -113,6 +139,17 @@ class LateRollbackProofTest {
                             defaults.routerLifetimeMillis(),
                             defaults.maxClockSkewMillis(),
                             false))
+                    .customizer(new NodeCustomizer() {
+                        @Override
+                        public Environment customizeEnvironment(int routerIndex, Environment environment) {
+                            return environment.withTransport((destination, datagram) -> {
+                                if (!endpointsWithoutVolunteerLink.contains(destination)
+                                        || routerIndex != getLatestVolunteer().getIndex()) {
+                                    environment.transport().send(destination, datagram);
+                                }
+                            });
+                        }
+                    })
                     .start();
             floodfills = new ArrayList<>(network.getRouters().subList(0, FOUNDER_COUNT));
             host = network.getRouter(FOUNDER_COUNT);
@@ -131,6 +168,10 @@ class LateRollbackProofTest {
             services.forEach(service -> DirectoryAssertions.assertSaved(host, service, network.createRecord()));
             restoreBackups(restored, backupIds);
             return services;
+        }
+
+        SimulatedRouter getLatestVolunteer() {
+            return floodfills.get(floodfills.size() - 1);
         }
 
         void admitVolunteer() {

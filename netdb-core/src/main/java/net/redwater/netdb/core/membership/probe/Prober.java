@@ -22,6 +22,7 @@ public final class Prober {
     private static final byte[] PAYLOAD = MembershipMessage.PROBE.createWriter().toByteArray();
 
     private final MembershipContext context;
+    private StartListener startListener = (position, startMillis) -> {};
     private long lastResponderPosition;
     private long lastReplyMillis = Long.MIN_VALUE;
     private long otherResponderReplyMillis = Long.MIN_VALUE;
@@ -54,8 +55,17 @@ public final class Prober {
         }
     }
 
+    /** Gets the monotonic time of a peer's start, or of the latest step of its system clock, by that peer's own statement. */
+    public interface StartListener {
+        void handleStart(long position, long startMillis);
+    }
+
     public Prober(MembershipContext context) {
         this.context = context;
+    }
+
+    public void setStartListener(StartListener listener) {
+        startListener = listener;
     }
 
     /** Probes 1 to 32 {@code peers} until {@code replyCount} have replied. */
@@ -68,6 +78,7 @@ public final class Prober {
                 if (decoded != null) {
                     replies.put(reply.floodfill().getPosition(), decoded);
                     recordReply(reply.floodfill().getPosition());
+                    startListener.handleStart(reply.floodfill().getPosition(), sendMillis - decoded.continuousMillis());
                 }
             }
             Set<Long> busyPositions = new HashSet<>();
