@@ -109,6 +109,9 @@ final class ReadinessTracker {
         this.state = state;
         this.diskVerifier = diskVerifier;
         antiEntropy = new AntiEntropy(environment, reconciler, () -> !state.gaps.isEmpty(), this::handleProgress);
+        ProofSender proofSender = new ProofSender(environment.clock(), diskVerifier, reconciler, antiEntropy);
+        reconciler.setReplyListener(proofSender::handleReply);
+        membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
         catchUp = new CatchUp(
                 environment.clock(), state::getSuspendedMillis, parameters, antiEntropy, this::createEvaluator);
         catchUpCounter = environment
@@ -204,7 +207,9 @@ final class ReadinessTracker {
     }
 
     Coverage getCoverage() {
-        return isDiskUsable() ? coverage : new Coverage(List.of(), List.of(), List.of(), coverage.exclusions());
+        return isDiskUsable()
+                ? coverage.withUnheardPositions(catchUp.findUnheardPositions())
+                : new Coverage(List.of(), List.of(), List.of(), coverage.exclusions(), List.of());
     }
 
     /** Returns why some keys of the current range are refused, as a sentence for the operator. */
@@ -444,7 +449,8 @@ final class ReadinessTracker {
                                 evaluator.findUnheardPositions(gap, gap.region()).stream()
                                         .filter(position -> !gap.isRestart() && !gap.isCurrentMember(position))
                                         .toList()))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     private void updatePeers(ReplicaRange ownRange) {

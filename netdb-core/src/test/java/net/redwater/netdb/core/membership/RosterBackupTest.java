@@ -110,11 +110,7 @@ class RosterBackupTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void foundersWhoseDisksWereReplacedInTurnRefuseAnObsoleteBackup(int replacedCount) {
-        admitVolunteers(3, 6);
-        for (int index = 3; index < 6; index++) {
-            cluster.getRouter(index).crash();
-            cluster.waitForAgreement(8 - index, 110_000);
-        }
+        growAndShrinkToFounders(6);
         for (MembershipRouter founder : founders.subList(0, replacedCount)) {
             cluster.advanceTime(30_000);
             eraseRouter(founder);
@@ -128,6 +124,31 @@ class RosterBackupTest {
                 router -> assertThat(founders)
                         .allMatch(founder -> founder.getMembership().isWritable()));
         assertThat(getBackups()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(bug = "144", failure = "founders that can save")
+    void foundersThatLoseTheirDisksTogetherRefuseAnObsoleteBackup() {
+        growAndShrinkToFounders(9);
+        cluster.advanceTime(30_000);
+        founders.forEach(RosterBackupTest::eraseRouter);
+        cluster.advanceTime(30_000);
+        assertThat(founders).allMatch(founder -> founder.getMembership().isWritable());
+
+        holder.restart();
+        cluster.advanceTime(120_000);
+
+        assertThat(founders)
+                .as("founders that can save")
+                .allMatch(founder -> founder.getMembership().isWritable());
+    }
+
+    private void growAndShrinkToFounders(int tableSize) {
+        admitVolunteers(3, tableSize);
+        for (int index = 3; index < tableSize; index++) {
+            cluster.getRouter(index).crash();
+            cluster.waitForAgreement(tableSize + 2 - index, 110_000);
+        }
     }
 
     @Test
@@ -227,6 +248,26 @@ class RosterBackupTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 100_000})
     void foundersThatAreRestoredToATimeBetweenTwoGrowthsReturnToTheNetwork(long partitionMillis) {
+        restoreFoundersBetweenGrowthsBehindAPartition();
+        cluster.advanceTime(partitionMillis);
+        cluster.healPartition();
+
+        cluster.waitForAgreement(8, 20_000);
+    }
+
+    @Test
+    @KnownIssue(bug = "251", failure = "restored founders that can save")
+    void foundersThatAreRestoredToATimeBetweenTwoGrowthsSaveNothingBehindAPartition() {
+        restoreFoundersBetweenGrowthsBehindAPartition();
+
+        cluster.advanceTime(100_000);
+
+        assertThat(founders)
+                .as("restored founders that can save")
+                .noneMatch(founder -> founder.getMembership().isWritable());
+    }
+
+    private void restoreFoundersBetweenGrowthsBehindAPartition() {
         admitVolunteers(3, 4);
         cluster.advanceTime(5000);
         List<Runnable> restores =
@@ -239,10 +280,6 @@ class RosterBackupTest {
 
         restores.forEach(Runnable::run);
         founders.forEach(MembershipRouter::restart);
-        cluster.advanceTime(partitionMillis);
-        cluster.healPartition();
-
-        cluster.waitForAgreement(8, 20_000);
     }
 
     @Test
