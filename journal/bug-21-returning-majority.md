@@ -1,6 +1,6 @@
 # Bug 21: removed floodfills that returned as a majority denied live records
 
-**Found by** the model tester `core`. 17 of 20 floodfills lost power, and the other 3 removed them and saved records. The 17 started behind a partition, confirmed their
+**Found by** a model tester. 17 of 20 floodfills lost power, and the other 3 removed them and saved records. The 17 started behind a partition, confirmed their
 old table to each other, and answered `NOT_FOUND` after it had healed.
 
 **Cause.** The 3 that changed the table and the 17 that confirmed the old one had no member in common.
