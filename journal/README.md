@@ -348,6 +348,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](bug-410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](bug-411-duration-by-the-system-clock.md)
+- [Bug 415: errors for UTF-16 key files and invisible characters did not name the cause](bug-415-key-file-encoding.md)
 - [Bug 450: two quick polls undid the joint listing of many candidates](bug-450-polls-undo-a-joint-listing.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host (open)](bug-I-22-restart-with-a-slow-host.md)

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.record;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.Checksums;
@@ -39,6 +40,13 @@ enum KeyText {
     /** Returns the payload of {@code text} in any letter case, or throws an {@link IllegalArgumentException} that omits it. */
     byte[] parse(String text) {
         String characters = text.strip();
+        // Such a character can be invisible, and is no part of a secret.
+        OptionalInt nonAscii =
+                characters.codePoints().filter(codePoint -> codePoint > '~').findFirst();
+        if (nonAscii.isPresent()) {
+            throw new IllegalArgumentException(
+                    description + " has a character other than a-z and 2-7: U+%04X".formatted(nonAscii.getAsInt()));
+        }
         if (characters.length() != length) {
             throw new IllegalArgumentException(
                     description + " has " + characters.length() + " characters, expected " + length);

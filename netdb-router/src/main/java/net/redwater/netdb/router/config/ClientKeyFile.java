@@ -1,8 +1,6 @@
 package net.redwater.netdb.router.config;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +27,13 @@ public final class ClientKeyFile {
     }
 
     public static ClientKey read(Path file) throws IOException {
-        return parseKey(file.toString(), readText(file), ClientKey::new);
+        return parseKey(file.toString(), KeyFileText.readText(file), ClientKey::new);
     }
 
     /** Reads one public key per line. Blank lines and everything after a {@code #} are ignored. */
     public static List<ClientPublicKey> readPublicKeys(Path file) throws IOException {
         List<ClientPublicKey> keys = new ArrayList<>();
-        List<String> lines = readText(file).lines().toList();
+        List<String> lines = KeyFileText.readText(file).lines().toList();
         for (int index = 0; index < lines.size(); index++) {
             String text = lines.get(index).split("#", 2)[0];
             if (!text.isBlank()) {
@@ -43,10 +41,6 @@ public final class ClientKeyFile {
             }
         }
         return keys;
-    }
-
-    private static String readText(Path file) throws IOException {
-        return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replace("\uFEFF", "");
     }
 
     private static <T> T parseKey(String sourceName, String text, Function<String, T> parser) {

@@ -1,8 +1,6 @@
 package net.redwater.netdb.router.config;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,7 +39,7 @@ enum SeedFile {
     }
 
     byte[] readSeed(Path file) throws IOException {
-        return parseSeed(file.toString(), new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+        return parseSeed(file.toString(), KeyFileText.readText(file));
     }
 
     byte[] parseSeed(String sourceName, String text) {
