@@ -18,4 +18,30 @@ The test shows the precondition: a publisher's write tables lack a floodfill tha
 **Cause.** `RemovalAgreement.proposeRemovals` counts in the current table only. The 8 have a pending removal that others may have completed, and are not over two thirds of that table of 12.
 They also withdraw the pending removal once they have prepared that of the 4, because `PreparedRemovals.getRemainingTable` then lacks both.
 
-**Test.** `PartialRemovalTest.minorityThatHasCompletedARemovalStopsServingBeforeItsOwnRemoval` is expected to fail.
+**Fix.** The thresholds also hold in the [reduced table](../docs/protocol/membership.md#agreement), which lacks the reachable members of pending removals. Excluding only those is the worst case,
+because a silent member that stays in the table raises the silent share. The floodfills that confirm apply it, not only the one that counts: the returned member has prepared nothing, and would count 9 of 13.
+
+The same mistake was in four more places, and each showed in a simulation:
+
+| Case, of 13 floodfills | Before |
+|---|---|
+| The 8 withdraw the removal, and the partition begins before the polls of the 4 have undone it | The 4 were removed while they served. A withdrawn entry now stays stored for 120 s of contact. |
+| 6 complete the removal of 1 | The 7 removed them after the loss timeout, while they renewed their lease as half of 12. |
+| 6 complete the removal of 2 | The other 7 also renewed their lease, while the 6 removed them as a majority of 11. |
+| 4 complete the removal of 5 that have opted out, or 5 that of 4 | As with crashed members. Opted-out ones that are prepared only after a loss stay in the reduced table, or 4 crashes and 2 opt-outs of 9 would block removals for good. |
+
+| Option | Why not |
+|---|---|
+| The 4 keep counting in the table of 13 for a while | They cannot tell this from 8 crashes after a complete removal, and would fail lookups inside promise 1. |
+| Withdraw only if over two thirds list the member | A third of liars could keep a member from serving for good, and a side can be a third with fewer that have completed the removal. |
+| Exclude all pending removals, as for the cut-off | That excludes the 4 themselves once their removal is prepared. |
+
+None of these was built.
+
+**Tests.** `PartialRemovalTest`. 10 of its 14 cases fail without the fix. Three others show that removals go on: after the loss timeout, after a settled withdrawal, and after the partition heals.
+
+**Cost.** A byte in the row of a prepared removal, and a row per withdrawn one; no message changes. While such a member is back, a removal takes a second count. Floodfills that are a third only of the reduced table
+are removed after the loss timeout, and the returned member does not serve until then. If they are half of it, the operators must declare a recovery.
+
+**Not covered.** With a floodfill that reaches both sides, the returned member can still count two thirds, and removes the minority from its own table until two polls undo that.
+The counts keep opted-out members, so by reading a bridge also defeats the rule after a partial removal of those.

@@ -138,6 +138,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 lease,
                 splitState,
                 backupHolder::hasBackup,
+                this::getReducedTable,
                 clockVerifier::handlePollComparison,
                 this::handlePollResult);
         enrollment = new Enrollment(context, local, store, this::reconcileState);
@@ -454,6 +455,10 @@ public final class Membership implements MembershipView, RequestHandler {
     private boolean isRetained(long position) {
         return local.getRoster().findMember(position) != null
                 && (maintainer == null || !maintainer.isRemovalSuspected(position));
+    }
+
+    private FloodfillTable getReducedTable(FloodfillTable table) {
+        return maintainer == null ? table : maintainer.getReducedTable(table);
     }
 
     private void handleRosterLossReport(IncomingRequest request) {

@@ -170,6 +170,26 @@ final class MembershipCluster {
         }
     }
 
+    /** Asserts once a second that every running floodfill that serves is in a write table of each publisher. */
+    void assertServingFloodfillsAreListed(long durationMillis) {
+        assertServingFloodfillsAreListed(durationMillis, getRunningRouters());
+    }
+
+    void assertServingFloodfillsAreListed(long durationMillis, List<MembershipRouter> replicas) {
+        assertThroughout(durationMillis, publisher -> {
+            for (MembershipRouter replica : replicas) {
+                if (publisher.getMembership().isWritable() && replica.isServing()) {
+                    assertThat(publisher.getMembership().getWriteTables())
+                            .as(
+                                    "write tables that list a serving floodfill: router %d on router %d at %d ms",
+                                    routers.indexOf(replica), routers.indexOf(publisher), getWallMillis())
+                            .anyMatch(table ->
+                                    table.contains(replica.getIdentity().key()));
+                }
+            }
+        });
+    }
+
     void waitUntil(BooleanSupplier condition, long timeoutMillis) {
         for (long elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis += 50) {
             assertThat(elapsedMillis).as("milliseconds waited").isLessThan(timeoutMillis);

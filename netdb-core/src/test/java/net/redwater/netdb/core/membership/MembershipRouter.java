@@ -196,6 +196,11 @@ final class MembershipRouter {
         return membership.isReady() && !membership.isIsolated();
     }
 
+    /** Returns whether this router answers lookups as a member of its own table. */
+    boolean isServing() {
+        return membership.mayAnswer() && findEntry(this) != null;
+    }
+
     /** Returns how often listeners have seen an isolation end. */
     int getIsolationEndCount() {
         return isolationEndCount;

@@ -76,7 +76,7 @@ class RemovalAgreementTest {
         cluster.getRouters(5, 8).forEach(MembershipRouter::crash);
 
         cluster.assertThroughout(
-                300_000, router -> assertThat(isServing(router)).isTrue());
+                300_000, router -> assertThat(router.isServing()).isTrue());
     }
 
     @Test
@@ -92,8 +92,8 @@ class RemovalAgreementTest {
         cluster.advanceTime(5000);
 
         assertThat(member.isOperational()).as("works as a client").isTrue();
-        assertThat(isServing(member)).isFalse();
-        cluster.waitUntil(() -> isServing(member), 4 * SlotSchedule.SLOT_MILLIS);
+        assertThat(member.isServing()).isFalse();
+        cluster.waitUntil(member::isServing, 4 * SlotSchedule.SLOT_MILLIS);
         cluster.waitForAgreement(12, 0);
     }
 
@@ -160,19 +160,6 @@ class RemovalAgreementTest {
         cluster.partition(side);
         side.forEach(MembershipRouter::restart);
 
-        cluster.assertThroughout(300_000, publisher -> {
-            for (MembershipRouter replica : cluster.getRunningRouters()) {
-                if (publisher.getMembership().isWritable() && isServing(replica)) {
-                    assertThat(publisher.getMembership().getWriteTables())
-                            .as("write tables that list a serving floodfill")
-                            .anyMatch(table ->
-                                    table.contains(replica.getIdentity().key()));
-                }
-            }
-        });
-    }
-
-    private static boolean isServing(MembershipRouter router) {
-        return router.getMembership().mayAnswer() && router.findEntry(router) != null;
+        cluster.assertServingFloodfillsAreListed(300_000);
     }
 }

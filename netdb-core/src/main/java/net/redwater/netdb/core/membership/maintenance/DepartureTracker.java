@@ -285,14 +285,16 @@ final class DepartureTracker {
 
     /**
      * Returns the members to remove in the slot at {@code slotMillis}. Silence before {@code connectedSinceMillis} does
-     * not count, because it may have been this floodfill's fault.
+     * not count, because it may have been this floodfill's fault. Nor does that before {@code heldMillis}, until which an
+     * unreachable member may not have been cut off.
      */
-    List<Member> getDueMembers(long slotMillis, long connectedSinceMillis) {
+    List<Member> getDueMembers(long slotMillis, long connectedSinceMillis, long heldMillis) {
         long nowMillis = context.getMonotonicMillis();
         long silentCount = suspects.values().stream().filter(Suspect::isSilent).count();
         long extraMillis = silentCount / SILENT_COUNT_PER_EXTRA_SLOT * SlotSchedule.SLOT_MILLIS;
         return findMembers(suspect -> suspect.removalSlotMillis + extraMillis <= slotMillis
                 && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
+                && (suspect.optedOut || nowMillis - heldMillis >= MIN_SILENCE_MILLIS)
                 && nowMillis - suspect.lastFailedProbeMillis <= SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS);
     }
 

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -24,15 +25,24 @@ final class LossAgreement {
     private final MembershipContext context;
     private final LongPredicate isSilent;
     private final LongPredicate isLost;
+    private final UnaryOperator<FloodfillTable> tableReducer;
 
     private Set<Member> agreedMembers = Set.of();
     private long nextCountMillis = Long.MIN_VALUE;
 
-    /** {@code isLost} tells whether this floodfill agrees to the removal of the member at a position. */
-    LossAgreement(MembershipContext context, LongPredicate isSilent, LongPredicate isLost) {
+    /**
+     * {@code isLost} tells whether this floodfill agrees to the removal of the member at a position. {@code tableReducer} returns the
+     * subset of a table that must agree too.
+     */
+    LossAgreement(
+            MembershipContext context,
+            LongPredicate isSilent,
+            LongPredicate isLost,
+            UnaryOperator<FloodfillTable> tableReducer) {
         this.context = context;
         this.isSilent = isSilent;
         this.isLost = isLost;
+        this.tableReducer = tableReducer;
     }
 
     /** Returns those of {@code lostMembers} on which {@code table} has agreed since the last call, or else asks it. Runs once per slot. */
@@ -62,11 +72,15 @@ final class LossAgreement {
         sample.forEach(member -> payload.writeLong(member.getPosition()));
         nextCountMillis = Long.MAX_VALUE;
         QuorumProbe.Questions question = new QuorumProbe.Questions(payload.toByteArray(), 1, BitSet::valueOf);
-        new QuorumProbe(context, table, question, TableReachability::reachesMajority, agreed -> {
+        QuorumProbe.countInBothTables(
+                table,
+                tableReducer.apply(table),
+                (countedTable, callback) -> new QuorumProbe(
+                                context, countedTable, question, TableReachability::reachesMajority, callback)
+                        .skipMembers(isSilent),
+                agreed -> {
                     agreedMembers = agreed.get(0) ? Set.copyOf(lostMembers) : Set.of();
                     nextCountMillis = context.getMonotonicMillis() + QuorumProbe.getRepeatDelayMillis(table);
-                })
-                .skipMembers(isSilent)
-                .sendProbes();
+                });
     }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
@@ -24,19 +25,23 @@ final class RemovalAgreement {
     private final MembershipContext context;
     private final PreparedRemovals preparedRemovals;
     private final LongPredicate isUnreachable;
+    private final UnaryOperator<FloodfillTable> tableReducer;
     private final Consumer<List<Member>> removalListener;
     private final Set<Member> refusedMembers = new HashSet<>();
     private long nextRepetitionMillis = Long.MIN_VALUE;
     private boolean withdrawalPending;
 
+    /** {@code tableReducer} returns the subset of a table that must confirm a removal too. */
     RemovalAgreement(
             MembershipContext context,
             PreparedRemovals preparedRemovals,
             LongPredicate isUnreachable,
+            UnaryOperator<FloodfillTable> tableReducer,
             Consumer<List<Member>> removalListener) {
         this.context = context;
         this.preparedRemovals = preparedRemovals;
         this.isUnreachable = isUnreachable;
+        this.tableReducer = tableReducer;
         this.removalListener = removalListener;
     }
 
@@ -76,16 +81,16 @@ final class RemovalAgreement {
             if (!isFirstAttempt) {
                 nextRepetitionMillis = startMillis + QuorumProbe.getRepeatDelayMillis(table);
             }
-            new QuorumProbe(
-                            context,
-                            table,
-                            QuorumProbe.Questions.create(MembershipMessage.CHECK_REMOVAL, positions),
-                            TableReachability::hasOverTwoThirds,
-                            confirmed -> handleCount(batch, confirmed, startMillis))
-                    .skipMembers(isUnreachable)
-                    .retryDisagreements()
-                    .allowSample(isFirstAttempt)
-                    .sendProbes();
+            QuorumProbe.Questions questions = QuorumProbe.Questions.create(MembershipMessage.CHECK_REMOVAL, positions);
+            QuorumProbe.countInBothTables(
+                    table,
+                    tableReducer.apply(table),
+                    (countedTable, callback) -> new QuorumProbe(
+                                    context, countedTable, questions, TableReachability::hasOverTwoThirds, callback)
+                            .skipMembers(isUnreachable)
+                            .retryDisagreements()
+                            .allowSample(isFirstAttempt),
+                    confirmed -> handleCount(batch, confirmed, startMillis));
         }
     }
 
@@ -103,11 +108,15 @@ final class RemovalAgreement {
 
     /**
      * Withdraws the expired removals that most of {@code remainingTable} have not made. Call it only while over two thirds of that
-     * table are reachable: any that have made one then follow the majority, or are cut off.
+     * table are reachable: any that have made one then follow the majority, or are cut off. Unless {@code includeReachable}, it
+     * withdraws only the removals of unreachable members.
      */
-    void withdrawExpiredRemovals(FloodfillTable remainingTable) {
-        List<Long> positions =
-                context.drawSample(preparedRemovals.findExpiredPositions(), QuorumProbe.MAX_QUESTION_COUNT);
+    void withdrawExpiredRemovals(FloodfillTable remainingTable, boolean includeReachable) {
+        List<Long> positions = context.drawSample(
+                preparedRemovals.findExpiredPositions().stream()
+                        .filter(position -> includeReachable || isUnreachable.test(position))
+                        .toList(),
+                QuorumProbe.MAX_QUESTION_COUNT);
         if (positions.isEmpty() || withdrawalPending) {
             return;
         }

@@ -26,6 +26,8 @@ final class RemovalGuard {
     private long closedMillis;
     private boolean preparationAllowed;
     private long preparationClosedMillis;
+    private boolean held;
+    private long heldMillis;
 
     /** In running time, because a clock step that passes for a suspend ages no record. */
     private long lossStartMillis;
@@ -62,11 +64,20 @@ final class RemovalGuard {
     void resetTimes() {
         closedMillis = context.getMonotonicMillis();
         preparationClosedMillis = closedMillis;
+        heldMillis = closedMillis;
         lossStartMillis = context.clock().getRunningMillis();
     }
 
-    /** A threshold must hold in each of {@code tables}. Unless they are {@code confirmed}, they may be obsolete, and no count matters. A {@code refused} removal is blocked too. */
-    void updateState(List<TableReachability> tables, boolean isolated, boolean confirmed, boolean refused) {
+    /**
+     * A threshold must hold in each of {@code tables}, and for unreachable members in each of {@code reducedTables} too. Unless they are
+     * {@code confirmed}, they may be obsolete, and no count matters. A {@code refused} removal is blocked too.
+     */
+    void updateState(
+            List<TableReachability> tables,
+            List<TableReachability> reducedTables,
+            boolean isolated,
+            boolean confirmed,
+            boolean refused) {
         long nowMillis = context.getMonotonicMillis();
         preparationAllowed = confirmed && tables.stream().allMatch(TableReachability::allowsRemovals);
         if (!preparationAllowed) {
@@ -76,16 +87,30 @@ final class RemovalGuard {
         if (!open) {
             closedMillis = nowMillis;
         }
+        held = !reducedTables.stream().allMatch(TableReachability::allowsRemovals);
+        if (held) {
+            heldMillis = nowMillis;
+        }
         boolean viable = confirmed
-                && tables.stream().allMatch(TableReachability::reachesMajority)
+                && reducedTables.stream().allMatch(TableReachability::reachesMajority)
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
-        if ((open && !refused) || !viable) {
+        if ((open && !refused && !held) || !viable) {
             lossStartMillis = context.clock().getRunningMillis();
         }
     }
 
     boolean isOpen() {
         return open;
+    }
+
+    /** Returns whether the unreachable members may be a third of their own table, so that they would not find themselves cut off. */
+    boolean isHeld() {
+        return held;
+    }
+
+    /** Returns the latest monotonic time at which {@link #isHeld} was true. */
+    long getHeldMillis() {
+        return heldMillis;
     }
 
     /** Unlike {@link #isOpen}, this ignores an isolation: with many members silent, some floodfill has always drawn such a sample. */

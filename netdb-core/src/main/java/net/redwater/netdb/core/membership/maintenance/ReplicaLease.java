@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership.maintenance;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
@@ -85,26 +86,20 @@ final class ReplicaLease {
             required = false;
         } else if (!counting) {
             counting = true;
-            countMembers(table, retained -> {
-                if (retained && remainingTable.size() < table.size()) {
-                    countMembers(remainingTable, alsoRetained -> finishCount(alsoRetained, startMillis));
-                } else {
-                    finishCount(retained, startMillis);
-                }
-            });
+            QuorumProbe.countInBothTables(
+                    table, remainingTable, this::createProbe, retained -> finishCount(retained.get(0), startMillis));
         }
     }
 
-    private void countMembers(FloodfillTable table, Consumer<Boolean> callback) {
-        new QuorumProbe(
+    private QuorumProbe createProbe(FloodfillTable table, Consumer<BitSet> callback) {
+        return new QuorumProbe(
                         context,
                         table,
                         QuorumProbe.createRetentionCheck(context),
                         counts -> !counts.isCutOff(),
-                        retained -> callback.accept(retained.get(0)))
+                        callback)
                 .skipMembers(position -> position == context.getOwnPosition() && preparedRemovals.isPending(position))
-                .allowSample(!refused)
-                .sendProbes();
+                .allowSample(!refused);
     }
 
     /** A removal that a count does not see follows its start, and saves count in the previous table for a view lag after that (R8). */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
@@ -97,7 +98,7 @@ public final class RosterMaintainer {
 
     private long tickMillis;
     private long heartbeatReplyMillis;
-    /** Whether the network counts as split only because a removal is refused. Liars can cause that, so it blocks no admission. */
+    /** Whether the network counts as split only because a removal is refused or held. Liars can cause that, so it blocks no admission. */
     private boolean bridged;
 
     private int consecutiveReplyCount;
@@ -127,9 +128,10 @@ public final class RosterMaintainer {
         indirectProber = new IndirectProber(context, local, prober, departures);
         guard = new RemovalGuard(context, store, prober);
         preparedRemovals = new PreparedRemovals(context, local, store);
-        removalAgreement = new RemovalAgreement(context, preparedRemovals, this::isUnreachable, this::removeMembers);
+        removalAgreement = new RemovalAgreement(
+                context, preparedRemovals, this::isUnreachable, this::excludeReturnedMembers, this::removeMembers);
         replicaLease = new ReplicaLease(context, local, preparedRemovals, refresher::checkForChanges);
-        lossAgreement = new LossAgreement(context, this::isUnreachable, this::isLost);
+        lossAgreement = new LossAgreement(context, this::isUnreachable, this::isLost, this::excludeReturnedMembers);
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         formerMemberDownload = new FormerMemberDownload(context, local, formerMembers, enrollment);
@@ -182,6 +184,16 @@ public final class RosterMaintainer {
     /** Returns whether this floodfill has prepared the removal of a member, or is cut off from a table that may have removed it since. */
     public boolean isRemovalSuspected(long position) {
         return preparedRemovals.isPending(position) || local.isCutOff();
+    }
+
+    /** Returns the subset of {@code table} in which the unreachable members may count, because they have completed removals alone (R15). */
+    public FloodfillTable getReducedTable(FloodfillTable table) {
+        return preparedRemovals.getReducedTable(table, position -> !isSilent(position), departures::isOptedOut);
+    }
+
+    /** Unlike {@link #getReducedTable}, this keeps the opted-out members, whose confirmations their own removal needs. */
+    private FloodfillTable excludeReturnedMembers(FloodfillTable table) {
+        return preparedRemovals.getReducedTable(table, position -> !isSilent(position), position -> false);
     }
 
     public void handleRemovalCheck(IncomingRequest request, ByteReader reader) {
@@ -303,9 +315,15 @@ public final class RosterMaintainer {
         formerMemberDownload.handleTick();
 
         removalAgreement.retainRefusals(member -> isSilent(member.getPosition()));
-        List<TableReachability> tables = getReachabilities();
-        guard.updateState(tables, refresher.isIsolated(), local.isRecentlyConfirmed(), removalAgreement.isRefused());
-        updateSplit(tables);
+        List<TableReachability> tables = getReachabilities(UnaryOperator.identity());
+        List<TableReachability> reducedTables = getReachabilities(this::getReducedTable);
+        guard.updateState(
+                tables,
+                reducedTables,
+                refresher.isIsolated(),
+                local.isRecentlyConfirmed(),
+                removalAgreement.isRefused());
+        updateSplit(tables, reducedTables);
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
         updateCutOff(tables);
@@ -323,9 +341,10 @@ public final class RosterMaintainer {
     }
 
     /** Returns the counts for the current table, then for the common one, whose proportions no admission during a split changes. */
-    private List<TableReachability> getReachabilities() {
+    private List<TableReachability> getReachabilities(UnaryOperator<FloodfillTable> tableMapper) {
         return Stream.of(local.getTable(), getCommonTable())
                 .distinct()
+                .map(tableMapper)
                 .map(departures::getReachability)
                 .toList();
     }
@@ -344,24 +363,28 @@ public final class RosterMaintainer {
     }
 
     /** A member counts as reachable until a probe fails, so good counts prove nothing just after a start or a pause. */
-    private void updateSplit(List<TableReachability> tables) {
+    private void updateSplit(List<TableReachability> tables, List<TableReachability> reducedTables) {
         long nowMillis = context.getMonotonicMillis();
         if (nowMillis - tickMillis > DETECTION_MILLIS) {
             probingSinceMillis = nowMillis;
         }
         tickMillis = nowMillis;
         boolean split = tables.stream().anyMatch(TableReachability::isSplit);
+        boolean blocked = removalAgreement.isRefused() || guard.isHeld();
         // Members that refuse a removal may bridge a split, in which the silent side knows no admission since its
         // start.
-        bridged = !split && removalAgreement.isRefused() && tables.get(0).maySilentMembersRead();
+        bridged = !split
+                && ((removalAgreement.isRefused() && tables.get(0).maySilentMembersRead())
+                        || reducedTables.stream().anyMatch(TableReachability::isSplit));
         if (split || isDetectionComplete()) {
             splitState.setSplit(split || bridged, bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0);
         }
-        boolean blocked = removalAgreement.isRefused() || !tables.stream().allMatch(TableReachability::allowsRemovals);
         if (blocked || isDetectionComplete()) {
             guard.setBlocked(blocked);
         }
-        if (isDetectionComplete() && !lease.isExpired() && tables.stream().allMatch(TableReachability::reachesHalf)) {
+        if (isDetectionComplete()
+                && !lease.isExpired()
+                && reducedTables.stream().allMatch(TableReachability::reachesHalf)) {
             lease.renewLease();
         }
     }
@@ -479,15 +502,16 @@ public final class RosterMaintainer {
     /** Prepares the removals that are due, completes those on which the table agrees, and withdraws the obsolete ones. */
     private void advanceRemovals() {
         List<Member> dueMembers = guard.isOpen()
-                ? retainMinimumTable(departures.getDueMembers(slotMillis, guard.getOpenSinceMillis()))
+                ? retainMinimumTable(
+                        departures.getDueMembers(slotMillis, guard.getOpenSinceMillis(), guard.getHeldMillis()))
                 : List.of();
         if (guard.allowsPreparation()) {
-            preparedRemovals.prepareRemovals(
-                    retainMinimumTable(departures.getDueMembers(slotMillis, guard.getPreparationSinceMillis())));
+            preparedRemovals.prepareRemovals(retainMinimumTable(
+                    departures.getDueMembers(slotMillis, guard.getPreparationSinceMillis(), guard.getHeldMillis())));
         }
         if (guard.isBlockedForLossTimeout()
-                && departures.getReachability(getCommonTable()).reachesMajority()) {
-            preparedRemovals.prepareRemovals(retainMinimumTable(departures.getSilentMembers(0).stream()
+                && departures.getReachability(getReducedTable(getCommonTable())).reachesMajority()) {
+            preparedRemovals.prepareRemovalsAfterLoss(retainMinimumTable(departures.getSilentMembers(0).stream()
                     .filter(member -> isOptedOut(member.getPosition()) || hasLostContact(member.getPosition()))
                     .toList()));
         }
@@ -506,9 +530,10 @@ public final class RosterMaintainer {
         partitionRecovery.addLostMembers(lostMembers);
         removeMembers(lostMembers);
         removalAgreement.proposeRemovals(dueMembers, local.getTable());
-        preparedRemovals.deleteCompletedRemovals(guard.isOpen());
+        preparedRemovals.deleteCompletedRemovals(guard.isOpen() && !guard.isHeld());
         if (isDetectionComplete() && getRemainingReachability().hasOverTwoThirds()) {
-            removalAgreement.withdrawExpiredRemovals(preparedRemovals.getRemainingTable(local.getTable()));
+            removalAgreement.withdrawExpiredRemovals(
+                    preparedRemovals.getRemainingTable(local.getTable()), !guard.isHeld());
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
@@ -70,6 +71,7 @@ public final class RosterRefresher {
     private final MajorityLease lease;
     private final SplitState splitState;
     private final LongPredicate hasBackup;
+    private final UnaryOperator<FloodfillTable> tableReducer;
     private final Consumer<RosterPoll.Result> resultListener;
     private final Consumer<ClockComparison> clockListener;
     private final PeerMonitor monitor;
@@ -89,12 +91,14 @@ public final class RosterRefresher {
 
     private long nextEarlyPollMillis = Long.MIN_VALUE;
 
+    /** {@code tableReducer} returns the subset of a table of which half must vouch too, to renew an expired {@code lease}. */
     public RosterRefresher(
             MembershipContext context,
             LocalRoster local,
             MajorityLease lease,
             SplitState splitState,
             LongPredicate hasBackup,
+            UnaryOperator<FloodfillTable> tableReducer,
             Consumer<ClockComparison> clockListener,
             Consumer<RosterPoll.Result> resultListener) {
         this.clockListener = clockListener;
@@ -102,6 +106,7 @@ public final class RosterRefresher {
         this.local = local;
         this.lease = lease;
         this.hasBackup = hasBackup;
+        this.tableReducer = tableReducer;
         this.splitState = splitState;
         this.resultListener = resultListener;
         monitor = new PeerMonitor(context, this::refreshNow);
@@ -326,26 +331,29 @@ public final class RosterRefresher {
     private void countListings(RosterPoll.Result result, boolean wide, FloodfillTable table) {
         RosterPoll probingPoll = poll;
         boolean expired = lease.isExpired();
-        new QuorumProbe(
+        QuorumProbe.countInBothTables(
+                table,
+                expired ? tableReducer.apply(table) : table,
+                (countedTable, callback) -> new QuorumProbe(
                         context,
-                        table,
+                        countedTable,
                         expired ? QuorumProbe.createRetentionCheck(context) : QuorumProbe.createListingCheck(context),
                         counts -> expired ? counts.reachesHalf() : !counts.isCutOff(),
-                        agreed -> {
-                            boolean reached = agreed.get(0);
-                            if (!Objects.equals(poll, probingPoll)) {
-                                return;
-                            }
-                            if (reached && expired) {
-                                // The votes may be from before the end of a partition.
-                                lease.renewLease();
-                                failureCount = 0;
-                                startAttempt();
-                            } else {
-                                reportResult(reached ? result : result.toFailure(), wide);
-                            }
-                        })
-                .sendProbes();
+                        callback),
+                agreed -> {
+                    boolean reached = agreed.get(0);
+                    if (!Objects.equals(poll, probingPoll)) {
+                        return;
+                    }
+                    if (reached && expired) {
+                        // The votes may be from before the end of a partition.
+                        lease.renewLease();
+                        failureCount = 0;
+                        startAttempt();
+                    } else {
+                        reportResult(reached ? result : result.toFailure(), wide);
+                    }
+                });
     }
 
     private void reportResult(RosterPoll.Result result, boolean wide) {

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership.probe;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -97,6 +98,29 @@ public final class QuorumProbe {
                         .toByteArray(),
                 1,
                 reply -> BitSet.valueOf(new long[] {reply.length > 1 ? 1 : 0}));
+    }
+
+    /**
+     * Counts in {@code table}, and then in its subset {@code reducedTable} if that is smaller. {@code callback} runs once, with the
+     * indexes of the questions that have both quorums.
+     */
+    public static void countInBothTables(
+            FloodfillTable table,
+            FloodfillTable reducedTable,
+            BiFunction<FloodfillTable, Consumer<BitSet>, QuorumProbe> probeFactory,
+            Consumer<BitSet> callback) {
+        Consumer<BitSet> firstCallback = reached -> {
+            if (reached.isEmpty() || reducedTable.size() == table.size()) {
+                callback.accept(reached);
+                return;
+            }
+            Consumer<BitSet> secondCallback = alsoReached -> {
+                reached.and(alsoReached);
+                callback.accept(reached);
+            };
+            probeFactory.apply(reducedTable, secondCallback).sendProbes();
+        };
+        probeFactory.apply(table, firstCallback).sendProbes();
     }
 
     /** Returns the delay between two counts of {@code table} that limits a floodfill to 50 requests a second. */

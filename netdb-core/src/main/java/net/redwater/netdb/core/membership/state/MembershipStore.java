@@ -25,6 +25,7 @@ public final class MembershipStore {
         OBSOLETE_BACKUP_TIME('w'),
         RECOVERY_TIME('d'),
         PREPARED_REMOVAL('p'),
+        WITHDRAWN_REMOVAL('u'),
         BACKUP_ISSUE('i');
 
         private final int code;

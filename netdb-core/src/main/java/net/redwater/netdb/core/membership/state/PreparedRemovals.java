@@ -4,19 +4,36 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first phase of a removal: the entries that this floodfill has agreed to remove (R15). Others may remove them on its word at
  * any time, so each stays stored until the outcome is known.
  */
 public final class PreparedRemovals {
+    private enum State {
+        PREPARED,
+        /** Prepared only after the loss timeout, so the lost members have had no confirmation of it. */
+        PREPARED_AFTER_LOSS,
+        /** The member is vouched for again, but a minority may lack it until their polls have listed it. */
+        WITHDRAWN;
+
+        MembershipStore.RowKind getRowKind() {
+            return this == WITHDRAWN
+                    ? MembershipStore.RowKind.WITHDRAWN_REMOVAL
+                    : MembershipStore.RowKind.PREPARED_REMOVAL;
+        }
+    }
+
     private static final class PreparedRemoval {
         final Member member;
+        final State state;
         /** The latest slot in which the member was due, on the monotonic clock. */
         long dueMillis;
         /** The latest slot in which the outcome was open, or polls could have undone the removal. */
@@ -24,8 +41,9 @@ public final class PreparedRemovals {
 
         boolean durable;
 
-        PreparedRemoval(Member member, long nowMillis) {
+        PreparedRemoval(Member member, State state, long nowMillis) {
             this.member = member;
+            this.state = state;
             dueMillis = nowMillis;
             unsettledMillis = nowMillis;
         }
@@ -46,36 +64,30 @@ public final class PreparedRemovals {
     }
 
     public void load() {
-        for (Member member :
-                store.load(MembershipStore.RowKind.PREPARED_REMOVAL, bytes -> Member.read(new ByteReader(bytes)))) {
-            removalsByPosition.put(member.getPosition(), new PreparedRemoval(member, context.getMonotonicMillis()));
+        // A crash can leave both rows of a member, and the prepared one is the safe one to keep.
+        for (State state : List.of(State.WITHDRAWN, State.PREPARED)) {
+            store.load(state.getRowKind(), bytes -> decodeRemoval(bytes, state)).forEach(this::putRemoval);
         }
     }
 
     /** Agrees to the removal of {@code members} until the next slot. */
     public void prepareRemovals(Collection<Member> members) {
+        members.forEach(member -> prepareRemoval(member, State.PREPARED));
+    }
+
+    /** Like {@link #prepareRemovals}, for {@code members} that are due only because the loss timeout has passed. */
+    public void prepareRemovalsAfterLoss(Collection<Member> members) {
         for (Member member : members) {
-            PreparedRemoval removal = removalsByPosition.get(member.getPosition());
-            if (removal == null || !removal.member.hasSameTimes(member)) {
-                removal = new PreparedRemoval(member, context.getMonotonicMillis());
-                removalsByPosition.put(member.getPosition(), removal);
-            }
-            removal.dueMillis = context.getMonotonicMillis();
-            if (!removal.durable) {
-                PreparedRemoval written = removal;
-                store.put(
-                        MembershipStore.RowKind.PREPARED_REMOVAL,
-                        member.getPosition(),
-                        member.write(new ByteWriter()).toByteArray(),
-                        durable -> written.durable = durable);
-            }
+            PreparedRemoval removal = findListedRemoval(member.getPosition());
+            boolean wasPreparedBefore = removal != null && removal.state != State.PREPARED_AFTER_LOSS;
+            prepareRemoval(member, wasPreparedBefore ? State.PREPARED : State.PREPARED_AFTER_LOSS);
         }
     }
 
     /** Returns whether the roster lists the member at {@code position}, although others may have removed it on this floodfill's word. */
     public boolean isPending(long position) {
-        PreparedRemoval removal = removalsByPosition.get(position);
-        return removal != null && removal.member.hasSameTimes(local.getRoster().findMember(position));
+        PreparedRemoval removal = findListedRemoval(position);
+        return removal != null && removal.state != State.WITHDRAWN;
     }
 
     /** Returns whether a peer may count this floodfill toward the removal of the member at {@code position}. */
@@ -91,11 +103,22 @@ public final class PreparedRemovals {
 
     /** Returns {@code table} without the members whose removal is pending. */
     public FloodfillTable getRemainingTable(FloodfillTable table) {
-        return removalsByPosition.keySet().stream().noneMatch(this::isPending)
-                ? table
-                : FloodfillTable.of(table.getFloodfills().stream()
-                        .filter(floodfill -> !isPending(floodfill.getPosition()))
-                        .toList());
+        return excludeMembers(table, this::isPending);
+    }
+
+    /**
+     * Returns the table in which the silent members have their largest share, if they have completed removals that are pending or
+     * withdrawn here. It lacks those of the members concerned that {@code isServing} or {@code isOptedOut} accepts.
+     */
+    public FloodfillTable getReducedTable(FloodfillTable table, LongPredicate isServing, LongPredicate isOptedOut) {
+        return excludeMembers(table, position -> {
+            PreparedRemoval removal = findListedRemoval(position);
+            // An opted-out floodfill prepares its own removal long before the others do.
+            return removal != null
+                    && position != context.getOwnPosition()
+                    && (isServing.test(position)
+                            || (removal.state != State.PREPARED_AFTER_LOSS && isOptedOut.test(position)));
+        });
     }
 
     /** Returns the positions of the pending removals whose confirmations have all expired. */
@@ -105,21 +128,76 @@ public final class PreparedRemovals {
 
     /** Withdraws the removal at {@code position}, unless it has been prepared again. */
     public void withdrawRemoval(long position) {
-        if (isExpired(position)) {
-            deleteRemoval(position);
+        PreparedRemoval removal = findListedRemoval(position);
+        if (removal != null && isExpired(position)) {
+            saveRemoval(new PreparedRemoval(removal.member, State.WITHDRAWN, context.getMonotonicMillis()));
         }
     }
 
-    /** Deletes the removals that have been in the roster for a read lag in which over two thirds of the table were {@code reachable}. */
+    /** Deletes the removals that have been completed or withdrawn for a read lag in which over two thirds of the table were {@code reachable}. */
     public void deleteCompletedRemovals(boolean reachable) {
         long nowMillis = context.getMonotonicMillis();
         for (PreparedRemoval removal : List.copyOf(removalsByPosition.values())) {
             if (!reachable || isPending(removal.member.getPosition())) {
                 removal.unsettledMillis = nowMillis;
             } else if (nowMillis - removal.unsettledMillis > SlotSchedule.MAX_READ_LAG_MILLIS) {
-                deleteRemoval(removal.member.getPosition());
+                removalsByPosition.remove(removal.member.getPosition());
+                deleteRow(removal);
             }
         }
+    }
+
+    private void prepareRemoval(Member member, State state) {
+        PreparedRemoval removal = removalsByPosition.get(member.getPosition());
+        if (removal == null || removal.state != state || !removal.member.hasSameTimes(member)) {
+            removal = new PreparedRemoval(member, state, context.getMonotonicMillis());
+        }
+        removal.dueMillis = context.getMonotonicMillis();
+        if (!removal.durable) {
+            saveRemoval(removal);
+        }
+    }
+
+    private void saveRemoval(PreparedRemoval removal) {
+        store.put(
+                removal.state.getRowKind(),
+                removal.member.getPosition(),
+                removal.member
+                        .write(new ByteWriter())
+                        .writeBoolean(removal.state == State.PREPARED_AFTER_LOSS)
+                        .toByteArray(),
+                durable -> removal.durable = durable);
+        putRemoval(removal);
+    }
+
+    private void putRemoval(PreparedRemoval removal) {
+        PreparedRemoval previous = removalsByPosition.put(removal.member.getPosition(), removal);
+        if (previous != null && previous.state.getRowKind() != removal.state.getRowKind()) {
+            deleteRow(previous);
+        }
+    }
+
+    /** Rows of earlier releases end after the entry. */
+    private PreparedRemoval decodeRemoval(byte[] bytes, State rowState) {
+        ByteReader reader = new ByteReader(bytes);
+        Member member = Member.read(reader);
+        State state = reader.getRemaining() > 0 && reader.readBoolean() ? State.PREPARED_AFTER_LOSS : rowState;
+        return new PreparedRemoval(member, state, context.getMonotonicMillis());
+    }
+
+    /** Returns the removal at {@code position}, if the roster still lists its entry. */
+    private @Nullable PreparedRemoval findListedRemoval(long position) {
+        PreparedRemoval removal = removalsByPosition.get(position);
+        return removal != null && removal.member.hasSameTimes(local.getRoster().findMember(position)) ? removal : null;
+    }
+
+    /** Returns {@code table} itself if {@code isExcluded} accepts no position of a stored removal. */
+    private FloodfillTable excludeMembers(FloodfillTable table, LongPredicate isExcluded) {
+        return removalsByPosition.keySet().stream().noneMatch(isExcluded::test)
+                ? table
+                : FloodfillTable.of(table.getFloodfills().stream()
+                        .filter(floodfill -> !isExcluded.test(floodfill.getPosition()))
+                        .toList());
     }
 
     private boolean isExpired(long position) {
@@ -129,8 +207,7 @@ public final class PreparedRemovals {
                 && context.getMonotonicMillis() - removal.dueMillis >= MAX_CONFIRMATION_AGE_MILLIS;
     }
 
-    private void deleteRemoval(long position) {
-        removalsByPosition.remove(position);
-        store.delete(MembershipStore.RowKind.PREPARED_REMOVAL, position);
+    private void deleteRow(PreparedRemoval removal) {
+        store.delete(removal.state.getRowKind(), removal.member.getPosition());
     }
 }
