@@ -39,6 +39,7 @@ The same mistake was in four more places, and each showed in a simulation:
 None of these was built.
 
 **Tests.** `PartialRemovalTest`. 10 of its 14 cases fail without the fix. Three others show that removals go on: after the loss timeout, after a settled withdrawal, and after the partition heals.
+On real processes, with the lost links of step 2, the 9 removed the 4 about 70 s after the partition without the fix. With it they still listed all 13 after 170 s. That run compared tables, not answers.
 
 **Cost.** A byte in the row of a prepared removal, and a row per withdrawn one; no message changes. While such a member is back, a removal takes a second count. Floodfills that are a third only of the reduced table
 are removed after the loss timeout, and the returned member does not serve until then. If they are half of it, the operators must declare a recovery.
