@@ -19,10 +19,14 @@ Its tie-breaker then retires the delegations. Later calls on the router wait for
 
 **Cost.** A second store. A call with another key that signs between the two makes the withdrawal `UNAVAILABLE`.
 
-**Still open.** A removal that signs above the first version and completes both of its stores before the withdrawal's second arrives is still hidden;
-`ConcurrentRemovalTest.savedRemovalOutlastsAWithdrawalWhoseSecondStoreIsDelayed` is expected to fail. The removal would have to sign above the retiring version, and so retire delegations itself.
-The first store is tried once ([bug 321](bug-321-updates-starve-withdrawal.md)), so a removal that follows another concurrent record can be hidden too.
-It is omitted for a public record, and after a lookup of over 2.3 s, so that slow paths can still withdraw.
+**A delayed second store** still hid a removal that had signed above the first version. That version's body now announces the retiring one. A host with the master key signs above the announced version,
+which completes the retirement that the withdrawal has begun. A host whose delegation it retires is `REJECTED`. The body grows by 8 bytes, which earlier hosts ignore.
+If the second store never arrives, hosts that have seen the first stop although the floodfills would still accept their key; the withdrawal then reports no `SAVED`.
+The tests are `ConcurrentRemovalTest.savedRemovalOutlastsAWithdrawalWhoseSecondStoreIsDelayed` and `ContendedWithdrawalTest.savedRemovalOutlastsADelayedRetiringVersion`.
+
+**Still open.** The first store is tried once ([bug 321](bug-321-updates-starve-withdrawal.md)), so a removal that follows another concurrent record can be hidden;
+`ConcurrentRemovalTest.savedRemovalOutlastsAWithdrawalThatAnotherChangeHasPassed` is expected to fail. So can a removal whose version does not tie with the first store, as in [bug 38](bug-38-private-service-gains-readers.md).
+The first store is omitted for a public record, and after a lookup of over 2.3 s, so that slow paths can still withdraw.
 An expired record was [bug 322](bug-322-lapsed-withdrawal-hides-removal.md).
 
 **Test.** `OverlappingWithdrawalTest`, and `ConcurrentRemovalTest` for 36 offsets between the calls.

@@ -262,9 +262,7 @@ final class Publish implements PublishOperation.Draft {
                             ? signer.signChangeAboveTies(encodedBody)
                             : signer.signRecord(encodedBody, changesReaders));
         }
-        if (host != null) {
-            encodedBody = host.readers().encodeWithdrawal(context.environment(), lookupFailed);
-        }
+        encodeWithdrawal();
         if (!tieBreakerPending) {
             return recordSignature(signer.signWithdrawal(encodedBody, arrivalMillis));
         }
@@ -293,7 +291,11 @@ final class Publish implements PublishOperation.Draft {
     @Override
     public @Nullable SignedRecord redateRecord(SignedRecord record) {
         boolean allowed = findSigningFailure() == null && (!isConditional() || signer.canSignConditionally());
-        SignedRecord redatedRecord = allowed ? signer.redateRecord(record) : null;
+        if (body == null && tieBreakerPending) {
+            // The announced version has followed the wrong time too.
+            encodeWithdrawal();
+        }
+        SignedRecord redatedRecord = allowed ? signer.redateRecord(record, encodedBody) : null;
         return redatedRecord == null ? null : recordSignature(redatedRecord);
     }
 
@@ -419,6 +421,14 @@ final class Publish implements PublishOperation.Draft {
         });
     }
 
+    /** A withdrawal that needs a tie-breaker announces its version, because a removal of readers can be saved before that arrives. */
+    private void encodeWithdrawal() {
+        if (host != null) {
+            long announcedVersion = tieBreakerPending ? signer.computeWithdrawalVersion(arrivalMillis) : 0;
+            encodedBody = host.readers().encodeWithdrawal(context.environment(), lookupFailed, announcedVersion);
+        }
+    }
+
     /** A record that lacks its margin must not let a publish of the same list pass for a renewal. */
     private void encodeBody(long startMillis) {
         if (body != null) {
@@ -483,7 +493,7 @@ final class Publish implements PublishOperation.Draft {
         if (signingStopped) {
             return KEY_REPLACED;
         }
-        if (checked && getHost().probe().isKeyRetired()) {
+        if (signer.isRetirementAnnounced() || (checked && getHost().probe().isKeyRetired())) {
             return new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
         }
         if (isWideningForbidden()) {

@@ -238,7 +238,7 @@ public final class Publisher {
 
     /** Returns whether this router has seen a record that retires this delegated key, also before a restart. */
     public boolean isRetired() {
-        return host != null && host.probe().isKeyRetired();
+        return host != null && (host.probe().isKeyRetired() || signer.isRetirementAnnounced());
     }
 
     /** Returns the highest version that this key has signed or seen, also before a restart. A delegation that ends below it is retired. */
@@ -346,6 +346,7 @@ public final class Publisher {
     private void handleObservedRecord(SignedRecord record) {
         signer.handleObservedRecord(record);
         if (host != null) {
+            signer.handleAnnouncedVersion(host.readers().readAnnouncedVersion(record));
             // A lookup that began before the save of a widening must not restore the earlier readers.
             if (!host.history().isReplacedOwnStamp(record.getStamp())) {
                 host.readers().handleObservedRecord(record);

@@ -66,23 +66,32 @@ final class ReaderGuard {
     /** Returns whether a record for {@code clients} would have a reader that {@code record}, or the record that it withdraws, lacks. */
     boolean isRecordWidenedBy(SignedRecord record, @Nullable List<ClientPublicKey> clients) {
         Stream<ReaderRestriction> restrictions = record.isWithdrawal()
-                ? WithdrawalCodec.decode(crypto, service.address(), record).stream()
+                ? WithdrawalCodec.decode(crypto, service.address(), record).restrictions().stream()
                 : Stream.ofNullable(readRestriction(record));
         return restrictions.anyMatch(restriction -> restriction.isWidenedBy(crypto, service, clients));
     }
 
     /** Returns the body of a withdrawal. Without a lookup, it may hide the removal of any reader. */
-    byte[] encodeWithdrawal(Environment environment, boolean isLookupMissing) {
+    byte[] encodeWithdrawal(Environment environment, boolean isLookupMissing, long announcedVersion) {
         Entry entry = memory.findEntry(service.address());
-        if (entry == null) {
-            return isLookupMissing ? WithdrawalCodec.encode(environment, service.address(), List.of()) : new byte[0];
+        if (entry == null && !isLookupMissing) {
+            return new byte[0];
+        }
+        List<ReaderRestriction> restrictions = List.of();
+        if (entry != null) {
+            restrictions = isLookupMissing
+                    ? List.of(ReaderRestriction.UNKNOWN)
+                    : entry.streamRestrictions().toList();
         }
         return WithdrawalCodec.encode(
-                environment,
-                service.address(),
-                isLookupMissing
-                        ? List.of(ReaderRestriction.UNKNOWN)
-                        : entry.streamRestrictions().toList());
+                environment, service.address(), new WithdrawalCodec.Content(restrictions, announcedVersion));
+    }
+
+    /** Returns the version with which the master key is about to repeat {@code record}, if that is a withdrawal, or 0. */
+    long readAnnouncedVersion(SignedRecord record) {
+        return record.isWithdrawal()
+                ? WithdrawalCodec.decode(crypto, service.address(), record).announcedVersion()
+                : 0;
     }
 
     /** States that this router signed {@code stamp} for {@code clients}, which an envelope without host tags cannot show. */
@@ -203,7 +212,8 @@ final class ReaderGuard {
     }
 
     private void handleWithdrawal(SignedRecord withdrawal, @Nullable Entry entry) {
-        List<ReaderRestriction> restrictions = WithdrawalCodec.decode(crypto, service.address(), withdrawal);
+        List<ReaderRestriction> restrictions =
+                WithdrawalCodec.decode(crypto, service.address(), withdrawal).restrictions();
         if (restrictions.isEmpty()
                 && withdrawal.getBody().length > 0
                 && entry != null

@@ -54,6 +54,9 @@ final class RecordSigner {
     /** The last version that another key of the service signed on this router, if this key can exceed it. */
     private long predecessorVersion;
 
+    /** The highest version that an observed withdrawal of the master key has announced. Its store may still be on the way. */
+    private long announcedVersion;
+
     /** The highest version that the delegation of any observed record permits. */
     private long observedDelegationEnd;
 
@@ -108,6 +111,15 @@ final class RecordSigner {
         knownVersion = Math.max(knownVersion, record.getHeader().version());
         conditionalBaseVersion = record.getHeader().version();
         conditionalExpiryMillis = record.getHeader().expiresAtMillis();
+    }
+
+    /** Makes later versions exceed {@code version}, so that the announced withdrawal hides none of them. */
+    void handleAnnouncedVersion(long version) {
+        announcedVersion = Math.max(announcedVersion, version);
+    }
+
+    boolean isRetirementAnnounced() {
+        return findVersionRejection(announcedVersion) == RejectionReason.DELEGATION_SUPERSEDED;
     }
 
     /** A change of readers that the lookup has missed is signed later, and so starts from the clock at least. */
@@ -232,6 +244,10 @@ final class RecordSigner {
 
     /** Signs a withdrawal. That of a master key retires the delegations that were issued until {@code callMillis}, in running time. */
     SignedRecord signWithdrawal(byte[] body, long callMillis) {
+        return signVersion(body, computeWithdrawalVersion(callMillis), choosePublishTimeMillis(getPublishTimeMillis()));
+    }
+
+    long computeWithdrawalVersion(long callMillis) {
         long nowMillis = getPublishTimeMillis();
         long version = Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis));
         if (owner.delegation() == null && owner instanceof ServiceIdentity) {
@@ -241,7 +257,7 @@ final class RecordSigner {
             version = Math.max(
                     version, Math.max(observedDelegationEnd + 1, Delegation.getRevokingVersion(callTimeMillis)));
         }
-        return signVersion(body, Math.min(version, maxVersion), choosePublishTimeMillis(nowMillis));
+        return Math.min(version, maxVersion);
     }
 
     /** Returns the stamp that this key has last signed on this router, also before a restart. */
@@ -296,11 +312,11 @@ final class RecordSigner {
     }
 
     /**
-     * Signs the body of {@code record}, which the replicas refuse as future-dated, with the next version and the current time.
+     * Signs {@code body} in place of {@code record}, which the replicas refuse as future-dated, with the next version and the current time.
      * Returns null if that time is no earlier, or if no conditional version may follow {@code record}.
      */
     @Nullable
-    SignedRecord redateRecord(SignedRecord record) {
+    SignedRecord redateRecord(SignedRecord record, byte[] body) {
         long nowMillis = getPublishTimeMillis();
         if (record.getHeader().publishTimeMillis() <= nowMillis
                 || record.getHeader().version() != getPreviousVersion()
@@ -308,12 +324,17 @@ final class RecordSigner {
             return null;
         }
         observedExpiryMillis = 0;
-        return signVersion(record.getBody(), getPreviousVersion() + 1, nowMillis);
+        return signVersion(body, getPreviousVersion() + 1, nowMillis);
     }
 
     long getPreviousVersion() {
-        return Math.max(
-                Math.max(highestVersion, knownVersion), Math.max(predecessorVersion, versionSlot.getVersionFloor()));
+        return LongStream.of(
+                        highestVersion,
+                        knownVersion,
+                        predecessorVersion,
+                        announcedVersion,
+                        versionSlot.getVersionFloor())
+                .reduce(0, Math::max);
     }
 
     private long getClockVersion(long timeMillis) {

@@ -19,10 +19,13 @@ public final class WithdrawalCodec {
 
     private WithdrawalCodec() {}
 
+    /** {@code announcedVersion} is the version with which a master key is about to repeat the withdrawal, or 0. */
+    public record Content(List<ReaderRestriction> restrictions, long announcedVersion) {}
+
     /** A body with no restriction states that the signer has neither looked the record up nor remembers one. */
-    public static byte[] encode(Environment environment, ServiceAddress address, List<ReaderRestriction> restrictions) {
+    public static byte[] encode(Environment environment, ServiceAddress address, Content content) {
         Map<String, ReaderRestriction> restrictionsByKey = new TreeMap<>();
-        for (ReaderRestriction restriction : restrictions) {
+        for (ReaderRestriction restriction : content.restrictions()) {
             restrictionsByKey.merge(
                     HexFormat.of().formatHex(restriction.ephemeralKey()), restriction, WithdrawalCodec::intersectTags);
         }
@@ -33,6 +36,7 @@ public final class WithdrawalCodec {
         plaintext.writeList(
                 distinctRestrictions,
                 restriction -> padTags(environment, restriction).write(plaintext));
+        plaintext.writeLong(content.announcedVersion());
         return new ByteWriter()
                 .writeBytes(new byte[SignedRecord.WITHDRAWAL_PREFIX_BYTES])
                 .writeBytes(BodyCodec.encrypt(environment, address, plaintext.toByteArray()))
@@ -40,19 +44,22 @@ public final class WithdrawalCodec {
     }
 
     /** Returns no restriction if the body of {@code withdrawal} is empty, and unknown readers if it is malformed. */
-    public static List<ReaderRestriction> decode(CryptoSuite crypto, ServiceAddress address, SignedRecord withdrawal) {
+    public static Content decode(CryptoSuite crypto, ServiceAddress address, SignedRecord withdrawal) {
         ByteReader body = new ByteReader(withdrawal.getBody());
         if (body.getRemaining() == 0) {
-            return List.of();
+            return new Content(List.of(), 0);
         }
         try {
             ByteReader plaintext = new ByteReader(BodyCodec.decrypt(
                     crypto,
                     address,
                     body.skip(SignedRecord.WITHDRAWAL_PREFIX_BYTES).readRemainingBytes()));
-            return plaintext.readList(() -> ReaderRestriction.read(plaintext));
+            List<ReaderRestriction> restrictions = plaintext.readList(() -> ReaderRestriction.read(plaintext));
+            boolean hasAnnouncement =
+                    plaintext.getRemaining() > 0 && withdrawal.getHeader().delegation() == null;
+            return new Content(restrictions, hasAnnouncement ? plaintext.readLong() : 0);
         } catch (MalformedMessageException exception) {
-            return List.of(ReaderRestriction.UNKNOWN);
+            return new Content(List.of(ReaderRestriction.UNKNOWN), 0);
         }
     }
 

@@ -101,19 +101,15 @@ class ConcurrentRemovalTest extends HostingTestBase {
         }
     }
 
-    /** The second store has the retiring version, which no removal can exceed without having seen it. */
+    /** The second store has the retiring version, which the first announces. */
     @Test
-    @KnownIssue(bug = "234", failure = REMOVED_CLIENT)
     void savedRemovalOutlastsAWithdrawalWhoseSecondStoreIsDelayed() {
         createHosts(master);
         publishFullList();
         firstHost.dropRequests(RequestType.STORE);
         firstHost.startPublish(createRestrictedBody(2, 0, 2));
         secondHost.publisher.withdraw(secondHost.results::add);
-        fixture.network
-                .getScheduler()
-                .runUntil(() -> Delegation.isRetiringVersion(secondHost.publisher.getVersionFloor()), 10_000);
-        secondHost.dropRequests(RequestType.STORE);
+        awaitRetiringVersionAndDropIt();
         firstHost.deliverAllRequests();
         fixture.network.getScheduler().runUntil(() -> !firstHost.results.isEmpty(), 10_000);
         secondHost.deliverAllRequests();
@@ -121,6 +117,26 @@ class ConcurrentRemovalTest extends HostingTestBase {
         assertSaved(firstHost.results.get(0));
 
         secondHost.publishOnce(createRestrictedBody(99, 0, 1, 2));
+
+        assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+    }
+
+    /** Above a record that a replica shows, the withdrawal signs the retiring version at once, so nothing announces it. */
+    @Test
+    @KnownIssue(bug = "234", failure = REMOVED_CLIENT)
+    void savedRemovalOutlastsAWithdrawalThatAnotherChangeHasPassed() {
+        createHosts(master);
+        publishFullList();
+        secondHost.dropRequests(RequestType.STORE);
+        secondHost.publisher.withdraw(secondHost.results::add);
+        assertSaved(firstHost.publishOnce(createRestrictedBody(2, 0, 1)));
+        secondHost.deliverAllRequests();
+        awaitRetiringVersionAndDropIt();
+        assertSaved(firstHost.publishOnce(createRestrictedBody(3, 0)));
+        secondHost.deliverAllRequests();
+        fixture.advanceTime(10_000);
+
+        secondHost.publishOnce(createRestrictedBody(99, 0, 1));
 
         assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
     }
@@ -165,6 +181,13 @@ class ConcurrentRemovalTest extends HostingTestBase {
         firstHost = new Host(key);
         secondHost = new Host(key);
         fixture.network.setDelayMillis(100);
+    }
+
+    private void awaitRetiringVersionAndDropIt() {
+        fixture.network
+                .getScheduler()
+                .runUntil(() -> Delegation.isRetiringVersion(secondHost.publisher.getVersionFloor()), 10_000);
+        secondHost.dropRequests(RequestType.STORE);
     }
 
     private void publishFullList() {

@@ -3,10 +3,11 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.ReaderPolicy;
-import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,14 +58,7 @@ class ContendedWithdrawalTest extends HostingTestBase {
 
     /** Each round has a new fixture, because the versions after a first withdrawal no longer follow the clock. */
     @ParameterizedTest(name = "delegated key: {0}, age of the record: {1} lifetimes and {2} ms")
-    @CsvSource({
-        "false, 1, 10000",
-        "false, 3, 300000",
-        "false, 1, -300",
-        "false, 3, -300",
-        "true, 0, 10000",
-        "true, 3, 300000"
-    })
+    @CsvSource({"false, 1, 10000", "false, 3, 300000", "true, 3, 300000"})
     void savedRemovalOutlastsTheFirstWithdrawal(boolean isDelegated, int lifetimeCount, long extraAgeMillis) {
         for (int delayMillis = 0; delayMillis < 900; delayMillis += 100) {
             new ContendedWithdrawalTest()
@@ -73,29 +67,82 @@ class ContendedWithdrawalTest extends HostingTestBase {
         }
     }
 
+    /** The removal's lookup precedes the withdrawal, and its stores arrive before the one that retires the delegations. */
+    @ParameterizedTest(name = "delegated key: {0}, age of the record: {1} lifetimes and {2} ms")
+    @CsvSource({"false, 1, 10000", "false, 3, 300000", "true, 0, 10000", "true, 3, 300000"})
+    void savedRemovalOutlastsADelayedRetiringVersion(boolean isDelegated, int lifetimeCount, long extraAgeMillis) {
+        Host removingHost = createHostWithRecord(isDelegated, lifetimeCount * LIFETIME_MILLIS + extraAgeMillis);
+        Host withdrawingHost = new Host(master);
+        long retiringVersion = Delegation.getRevokingVersion(fixture.getWallMillis() - 1000);
+
+        removingHost.dropRequests(RequestType.STORE);
+        removingHost.startPublish(createRestrictedBody(2, 0));
+        withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+        fixture.network
+                .getScheduler()
+                .runUntil(() -> withdrawingHost.publisher.getVersionFloor() >= retiringVersion, 10_000);
+        withdrawingHost.dropRequests(RequestType.STORE);
+        removingHost.deliverAllRequests();
+        fixture.network.getScheduler().runUntil(() -> !removingHost.results.isEmpty(), 10_000);
+        withdrawingHost.deliverAllRequests();
+
+        assertSavedRemovalHolds(removingHost, withdrawingHost, isDelegated);
+    }
+
+    /** The record expires between the two signatures, and the removal is saved before the withdrawal's first store arrives. */
+    @Test
+    void savedRemovalOutlastsAWithdrawalThatIsSignedAfterTheExpiry() {
+        Host removingHost = createHostWithRecord(false, LIFETIME_MILLIS - 700);
+        Host withdrawingHost = new Host(master);
+
+        removingHost.dropRequests(RequestType.STORE);
+        removingHost.startPublish(createRestrictedBody(2, 0));
+        fixture.advanceTime(1000);
+        withdrawingHost.dropRequests(RequestType.STORE);
+        withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+        fixture.advanceTime(300);
+        removingHost.deliverAllRequests();
+        fixture.network.getScheduler().runUntil(() -> !removingHost.results.isEmpty(), 10_000);
+        withdrawingHost.deliverAllRequests();
+
+        assertSavedRemovalHolds(removingHost, withdrawingHost, false);
+    }
+
     /** The removal begins {@code ageMillis} after the last renewal, and the withdrawal {@code delayMillis} later. */
     private void assertRemovalOutlastsWithdrawal(boolean isDelegated, long ageMillis, long delayMillis) {
-        ServiceIdentity key =
-                isDelegated ? fixture.records.delegate(fixture.getWallMillis(), TestRecords.DAY_MILLIS) : master;
-        Host removingHost = new Host(key);
+        Host removingHost = createHostWithRecord(isDelegated, ageMillis);
         Host withdrawingHost = new Host(master);
-        assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
-        fixture.advanceTime(2 * LIFETIME_MILLIS);
-        long renewalMillis = fixture.getWallMillis();
-        assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
-        fixture.advanceTime(renewalMillis + ageMillis - fixture.getWallMillis());
-        fixture.network.setDelayMillis(100);
 
         removingHost.startPublish(createRestrictedBody(2, 0));
         fixture.advanceTime(delayMillis);
         withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
-        fixture.advanceTime(10_000);
 
+        assertSavedRemovalHolds(removingHost, withdrawingHost, isDelegated);
+    }
+
+    /** Returns a host that has renewed the record of the clients 0 and 1 {@code ageMillis} ago. */
+    private Host createHostWithRecord(boolean isDelegated, long ageMillis) {
+        Host host = new Host(
+                isDelegated ? fixture.records.delegate(fixture.getWallMillis(), TestRecords.DAY_MILLIS) : master);
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0, 1)));
+        fixture.advanceTime(2 * LIFETIME_MILLIS);
+        long renewalMillis = fixture.getWallMillis();
+        assertSaved(host.publishOnce(createRestrictedBody(1, 0, 1)));
+        fixture.advanceTime(renewalMillis + ageMillis - fixture.getWallMillis());
+        fixture.network.setDelayMillis(100);
+        return host;
+    }
+
+    /** The withdrawal may retire a delegated key before its removal is saved. */
+    private void assertSavedRemovalHolds(Host removingHost, Host withdrawingHost, boolean isDelegated) {
+        fixture.advanceTime(10_000);
         assertSaved(withdrawingHost.results.get(0));
         if (!isDelegated || removingHost.results.get(0) instanceof OperationResult.Saved) {
             assertSaved(removingHost.results.get(0));
             assertThat(withdrawingHost.publishOnce(createRestrictedBody(3, 0, 1)))
                     .isEqualTo(WIDENED);
+        } else {
+            assertThat(removingHost.publishOnce(createRestrictedBody(2, 0))).isEqualTo(RETIRED);
         }
         assertSaved(withdrawingHost.publishOnce(createRestrictedBody(3, 0)));
     }
