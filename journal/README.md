@@ -346,6 +346,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 340: after a restart of the network with one floodfill down, first publishes fail on slow paths](bug-340-provisional-answers-fail-publishes.md)
 - [Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel](bug-341-first-tunnel-skips-the-holder.md)
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
+- [Bug 412: a publication that waited at the limit on services undid the removal by an ended registration](bug-412-waiting-publication-undoes-ended-removal.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host](bug-I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)

@@ -159,8 +159,9 @@ final class ServicePublisher {
         runAsOwner(failure, callback, owned -> {
             ownershipRetry.cancel();
             hostedRecord = record;
+            boolean hasWideningWaited = waitingWidening.isPresent();
             waitingWidening = OptionalLong.empty();
-            owned.hostService(record, role, policy, inheritedWidening, new ResultListener(callback));
+            owned.hostService(record, role, policy, inheritedWidening, hasWideningWaited, new ResultListener(callback));
         });
     }
 

@@ -17,7 +17,8 @@ import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A publication that waits at the limit on services must not undo a later removal of a client on its own router. */
 class LocalRemovalAtServiceLimitTest {
@@ -41,8 +42,9 @@ class LocalRemovalAtServiceLimitTest {
     private final ServiceRecord wideRecord =
             network.createRecord().withAuthorizedClients(List.of(client.derivePublicKey(network.getCrypto())));
 
-    @Test
-    void waitingPublicationDoesNotReadmitAClientThatALaterCallRemoved() {
+    @ParameterizedTest(name = "that call is a publication that has ended: {0}")
+    @ValueSource(booleans = {false, true})
+    void waitingPublicationDoesNotReadmitAClientThatALaterCallRemoved(boolean isEndedPublication) {
         PublisherTable table =
                 new PublisherTable(network.getRouter(HOST_INDEX).getNode()::createPublisher, hostScheduler);
         for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
@@ -57,7 +59,14 @@ class LocalRemovalAtServiceLimitTest {
         // The other services leave the table after 30 s, and the retry comes after 50 s.
         network.advanceTime(15_000);
 
-        createPublisher(table).publishOnce(narrowRecord, ReaderPolicy.KEEP_RESTRICTION, results::add);
+        ServicePublisher removingPublisher = createPublisher(table);
+        if (isEndedPublication) {
+            removingPublisher.keepAlive(narrowRecord, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, results::add);
+            network.runUntil(() -> results.size() == 2, 10_000);
+            removingPublisher.close();
+        } else {
+            removingPublisher.publishOnce(narrowRecord, ReaderPolicy.KEEP_RESTRICTION, results::add);
+        }
         network.advanceTime(25_000);
 
         assertThat(results.get(1)).isInstanceOf(PublishResult.Saved.class);

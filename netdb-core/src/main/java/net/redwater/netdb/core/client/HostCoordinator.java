@@ -147,8 +147,8 @@ final class HostCoordinator implements PublicationListener {
     }
 
     /** Replaces {@code previous} and continues its schedule, so that frequent updates of the record postpone no check and no takeover. */
-    void start(@Nullable HostCoordinator previous) {
-        isWideningOvertaken = isWideningInherited && signer.hasSigned();
+    void start(@Nullable HostCoordinator previous, boolean hasWideningWaited) {
+        isWideningOvertaken = isWideningInherited && (hasWideningWaited || signer.hasSigned());
         if (previous != null) {
             if (policy != ReaderPolicy.WIDEN && !record.hasReaderOutside(previous.record)) {
                 previous.findPendingWidening().ifPresent(this::continueWidening);

@@ -133,15 +133,19 @@ public final class Publisher {
      * reader inherits an unused permission to widen the readers.
      */
     public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
-        hostService(record, role, policy, OptionalLong.empty(), listener);
+        hostService(record, role, policy, OptionalLong.empty(), false, listener);
     }
 
-    /** {@code pendingWidening} continues what {@link #findPendingWidening} gave in an earlier process, or for another key. */
+    /**
+     * @param pendingWidening continues what {@link #findPendingWidening} gave in an earlier process, or for another key
+     * @param hasWideningWaited whether its call has waited without a publisher, so that later calls on this router may have passed it
+     */
     public void hostService(
             ServiceRecord record,
             HostRole role,
             ReaderPolicy policy,
             OptionalLong pendingWidening,
+            boolean hasWideningWaited,
             PublicationListener listener) {
         backoff.reset();
         Publish.Host current = Objects.requireNonNull(host);
@@ -163,7 +167,7 @@ public final class Publisher {
         if (policy != ReaderPolicy.WIDEN) {
             pendingWidening.ifPresent(coordinator::continueWidening);
         }
-        coordinator.start(previous);
+        coordinator.start(previous, hasWideningWaited);
     }
 
     /** Returns the wall time of the call that permitted the hosted record to widen the readers, until that permission ends. */

@@ -100,7 +100,8 @@ class PendingWideningTest extends HostingTestBase {
         if (restarts) {
             OptionalLong pendingWidening = host.publisher.findPendingWidening();
             host.restartRouter();
-            host.publisher.hostService(widened, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, pendingWidening, host);
+            host.publisher.hostService(
+                    widened, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, pendingWidening, false, host);
         } else {
             fixture.advanceTime(8000);
         }
@@ -123,6 +124,11 @@ class PendingWideningTest extends HostingTestBase {
         OptionalLong pendingWidening = host.publisher.findPendingWidening();
         host.restartRouter();
         host.publisher.hostService(
-                createRestrictedBody(2, 0, 1), HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, pendingWidening, host);
+                createRestrictedBody(2, 0, 1),
+                HostRole.PRIMARY,
+                ReaderPolicy.KEEP_RESTRICTION,
+                pendingWidening,
+                false,
+                host);
     }
 }
