@@ -137,6 +137,8 @@ public final class Publisher {
     }
 
     /**
+     * Hosts {@code record} with the unused permission of an earlier call to widen the readers.
+     *
      * @param pendingWidening continues what {@link #findPendingWidening} gave in an earlier process, or for another key
      * @param hasWideningWaited whether its call has waited without a publisher, so that later calls on this router may have passed it
      */
