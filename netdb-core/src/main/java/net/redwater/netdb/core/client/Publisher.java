@@ -133,15 +133,21 @@ public final class Publisher {
      * reader inherits an unused permission to widen the readers.
      */
     public void hostService(ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
-        hostService(record, role, policy, OptionalLong.empty(), listener);
+        hostService(record, role, policy, OptionalLong.empty(), false, listener);
     }
 
-    /** {@code pendingWidening} continues what {@link #findPendingWidening} gave in an earlier process, or for another key. */
+    /**
+     * Hosts {@code record} with the unused permission of an earlier call to widen the readers.
+     *
+     * @param pendingWidening continues what {@link #findPendingWidening} gave in an earlier process, or for another key
+     * @param hasWideningWaited whether its call has waited without a publisher, so that later calls on this router may have passed it
+     */
     public void hostService(
             ServiceRecord record,
             HostRole role,
             ReaderPolicy policy,
             OptionalLong pendingWidening,
+            boolean hasWideningWaited,
             PublicationListener listener) {
         backoff.reset();
         Publish.Host current = Objects.requireNonNull(host);
@@ -163,7 +169,7 @@ public final class Publisher {
         if (policy != ReaderPolicy.WIDEN) {
             pendingWidening.ifPresent(coordinator::continueWidening);
         }
-        coordinator.start(previous);
+        coordinator.start(previous, hasWideningWaited);
     }
 
     /** Returns the wall time of the call that permitted the hosted record to widen the readers, until that permission ends. */
@@ -238,7 +244,7 @@ public final class Publisher {
 
     /** Returns whether this router has seen a record that retires this delegated key, also before a restart. */
     public boolean isRetired() {
-        return host != null && host.probe().isKeyRetired();
+        return host != null && (host.probe().isKeyRetired() || signer.isRetirementAnnounced());
     }
 
     /** Returns the highest version that this key has signed or seen, also before a restart. A delegation that ends below it is retired. */
@@ -346,6 +352,7 @@ public final class Publisher {
     private void handleObservedRecord(SignedRecord record) {
         signer.handleObservedRecord(record);
         if (host != null) {
+            signer.handleAnnouncedVersion(host.readers().readAnnouncedVersion(record));
             // A lookup that began before the save of a widening must not restore the earlier readers.
             if (!host.history().isReplacedOwnStamp(record.getStamp())) {
                 host.readers().handleObservedRecord(record);
