@@ -89,8 +89,19 @@ version, so it would have to refuse every record from before its start. If any o
 
 One more case could be refused, and is not. All holders lose their disks, and a replica that missed the save behind a partition, or in a pause, keeps its own
 (`replicaThatMissedTheSaveBehindAPartitionDeniesNoRecord`). To all routers this equals a history in which that replica was cut off and nothing was saved.
-Promise 1 demands no answer there, so demanding a read of kept disks in every case would be safe. It would end the recovery from surviving replicas whenever 5 of 8 disks are lost:
-services would fail for 13 minutes, and floodfills be unhealthy for 68.
+Promise 1 demands no answer there. Two rules were built, and neither is kept. The expected failure passes with each.
+
+| | Kept: a running survivor is a source | The kept disks must always make a read | The same, but a replica answers for the records that it has copied from a running survivor |
+|---|---|---|---|
+| The survivor has the version before the missed save | Stale | `UNAVAILABLE` | Stale |
+| 7 of 8 disks are lost, and the service renews 40 s later | `SAVED` | `UNAVAILABLE` | `SAVED` |
+| A lookup after that renewal and a restart of the survivor | Found | `UNAVAILABLE` | `UNAVAILABLE`, inside promise 1 |
+| Failing cases of `CatchUpTest`, `RollbackTest`, `LostCopiesTest` and `FloodfillTest` | 0 | 13, which demand the record after the survivors' return | 6, which demand healthy floodfills then |
+| Failing seeds of `scenario explore --first-seed 257 --count 40 --pattern lost_disks,rollback` | 0 | Not run | 12, by `lookup_availability` |
+
+The first rule is safe, but ends the recovery from surviving replicas whenever 5 of 8 disks are lost: services would fail for 13 minutes, and floodfills be unhealthy for 68. The second
+would have to remember its verdict to keep promise 1. It would still give stale answers, and deny new services their first publish for 13 minutes. A survivor's record of its own interruptions
+does not separate the histories either: several of those tests pause the survivors just before the loss, and one dropped store is enough to miss a save.
 
 [Observers cannot prove that a disk is current](bug-I-39-restart-with-a-missing-replica.md).
 
