@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +169,7 @@ public final class RosterPoll {
     private boolean growthForgotten;
     private Availability availability = Availability.NONE;
     private List<HotKeyList> hotKeyVotes = List.of();
+    private final Map<Contact, Contact> movedPeers = new HashMap<>();
 
     public RosterPoll(
             MembershipContext context,
@@ -272,6 +274,7 @@ public final class RosterPoll {
         };
         unconfirmed = !acceptsErasedVotes && votes.stream().anyMatch(ReceivedVote::isErased);
         if (!sufficient || awaitsBackups || (unconfirmed && !isErasedVolunteer)) {
+            votes.forEach(this::collectMovedPeers);
             finishPoll(null);
             return;
         }
@@ -331,6 +334,11 @@ public final class RosterPoll {
     /** Returns whether the later members that {@code result} lacks make a split in the polled roster's table. */
     boolean losesLaterMembers(Roster result) {
         return mayLaterMembersServeAlone(member -> result.findMember(member.getPosition()) == null);
+    }
+
+    /** Returns, after too few votes, each silent peer for which a voter has another address, and its contact with that address. */
+    Map<Contact, Contact> getMovedPeers() {
+        return movedPeers;
     }
 
     boolean hasDownloadTimedOut() {
@@ -469,6 +477,27 @@ public final class RosterPoll {
             }
         }
         return votes;
+    }
+
+    private void collectMovedPeers(ReceivedVote received) {
+        byte[] attachment = received.reply().attachment();
+        RosterDelta delta = attachment == null ? null : context.decodeOrNull(() -> RosterDelta.decode(attachment));
+        if (delta == null) {
+            return;
+        }
+        for (RosterDelta.Change change : delta.changes()) {
+            Member listed = bases.get(0).findMember(change.position());
+            Member reported = change.member();
+            if (listed != null && reported != null && availability.silentPeers().contains(listed.getContact())) {
+                Contact peer = listed.getContact();
+                movedPeers.putIfAbsent(
+                        peer,
+                        new Contact(
+                                peer.routerKey(),
+                                peer.encryptionKey(),
+                                reported.getContact().endpoint()));
+            }
+        }
     }
 
     /** A false delta does no harm: it gives a roster with another digest, for which the peer has not voted. */

@@ -1,7 +1,9 @@
 package net.redwater.netdb.core.membership.poll;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -90,6 +92,9 @@ public final class RosterRefresher {
     private boolean growthForgotten;
 
     private long nextEarlyPollMillis = Long.MIN_VALUE;
+
+    /** The other addresses at which the next wide poll asks silent peers. One voter's word suffices, since only their keys can reply. */
+    private final Map<Contact, Contact> movedPeers = new HashMap<>();
 
     /** {@code tableReducer} returns the subset of a table of which half must vouch too, to renew an expired {@code lease}. */
     public RosterRefresher(
@@ -214,20 +219,19 @@ public final class RosterRefresher {
      * polls end within a round trip, so such a poll is repeated. The limit keeps liars from blocking a network's restart.
      */
     private void pollWidely(int repetitionCount) {
-        startPoll(
-                PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT),
-                RosterPoll.Requirement.MAJORITY_OR_FRESH,
-                downloadTimeoutMillis,
-                result -> {
-                    if (result.delta() != null
-                            && result.freshVoteOpposed()
-                            && !result.availability().overloaded()
-                            && repetitionCount > 0) {
-                        pollWidely(repetitionCount - 1);
-                    } else {
-                        handleResult(result, true);
-                    }
-                });
+        PeerSample sample =
+                PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT).replacePeers(movedPeers);
+        movedPeers.clear();
+        startPoll(sample, RosterPoll.Requirement.MAJORITY_OR_FRESH, downloadTimeoutMillis, result -> {
+            if (result.delta() != null
+                    && result.freshVoteOpposed()
+                    && !result.availability().overloaded()
+                    && repetitionCount > 0) {
+                pollWidely(repetitionCount - 1);
+            } else {
+                handleResult(result, true);
+            }
+        });
     }
 
     private void startPoll(
@@ -255,8 +259,10 @@ public final class RosterRefresher {
         RosterPoll endedPoll = Objects.requireNonNull(poll);
         growthForgotten |= endedPoll.isGrowthForgotten();
         if (delta == null) {
+            movedPeers.putAll(endedPoll.getMovedPeers());
             return result;
         }
+        movedPeers.clear();
         if (endedPoll.isUnconfirmed()) {
             local.offerRestoredRoster(local.computeRoster(delta));
             return result.toFailure();

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -35,6 +36,15 @@ public record PeerSample(List<Contact> peers, boolean includesSelf) {
             }
         }
         return new PeerSample(peers, drewSelf && peers.size() + 1 == elements.size());
+    }
+
+    /** Returns this sample with each peer that is a key of {@code replacements} replaced by its value. */
+    public PeerSample replacePeers(Map<Contact, Contact> replacements) {
+        return new PeerSample(
+                peers.stream()
+                        .map(peer -> replacements.getOrDefault(peer, peer))
+                        .toList(),
+                includesSelf);
     }
 
     /** Returns whether a request that ends at {@code awaitedCount} replies, and got {@code replyCount}, left no peer out. */
