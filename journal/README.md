@@ -349,6 +349,8 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](bug-410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](bug-411-duration-by-the-system-clock.md)
 - [Bug 415: errors for UTF-16 key files and invisible characters did not name the cause](bug-415-key-file-encoding.md)
+- [Bug 421: floodfills that restarted in turn copied expired records back from each other](bug-421-expired-records-circulate.md)
+- [Bug 422: if all floodfills but one moved, other routers never learned the new addresses](bug-422-routers-miss-a-joint-move.md)
 - [Bug 450: two quick polls undid the joint listing of many candidates](bug-450-polls-undo-a-joint-listing.md)
 - [Bug 412: a publication that waited at the limit on services undid the removal by an ended registration](bug-412-waiting-publication-undoes-ended-removal.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)

@@ -351,7 +351,10 @@ final class Reconciler {
                 // A new retention would let replicas pass an obsolete record among them without end.
                 boolean isRetained = parameters.isRetained(
                         record.getHeader(), environment.clock().getWallTimeMillis());
-                records.put(version.routingKey(), new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis));
+                if (isRetained || retentionLeftMillis > 0) {
+                    records.put(
+                            version.routingKey(), new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis));
+                }
             } catch (InvalidRecordException exception) {
                 RejectionReason reason = exception.getReason();
                 if (reason == RejectionReason.WRONG_NETWORK) {

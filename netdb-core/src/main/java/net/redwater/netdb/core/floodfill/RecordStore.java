@@ -235,7 +235,9 @@ final class RecordStore {
             assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
             (durable ? storedCounter : failedWriteCounter).increment();
             if (durable && supersedesDurableRecord(routingKey, record)) {
-                addDurableRecord(routingKey, record, maxRetentionMillis);
+                long keptMillis = addDurableRecord(routingKey, record, maxRetentionMillis);
+                ages.registerWrittenVersion(
+                        routingKey, stamp, keptMillis, history.getRetentionMillis(record.getHeader()));
                 commitListeners.forEach(listener -> listener.accept(routingKey));
             }
             write.callbacks.forEach(waiter -> waiter.handleCompletion(durable));
@@ -288,11 +290,13 @@ final class RecordStore {
     private void loadRecord(RoutingKey routingKey, SignedRecord record) {
         if (supersedesDurableRecord(routingKey, record)) {
             long retentionMillis = history.getRetentionMillis(record.getHeader());
-            addDurableRecord(routingKey, record, ages.registerLoadedVersion(record.getStamp(), retentionMillis));
+            addDurableRecord(
+                    routingKey, record, ages.registerLoadedVersion(routingKey, record.getStamp(), retentionMillis));
         }
     }
 
-    private void addDurableRecord(RoutingKey routingKey, SignedRecord record, long maxRetentionMillis) {
+    /** Returns for how long the record is kept. */
+    private long addDurableRecord(RoutingKey routingKey, SignedRecord record, long maxRetentionMillis) {
         assert supersedesDurableRecord(routingKey, record) : "a record must supersede the one that it replaces";
         RecordHeader header = record.getHeader();
         long retentionMillis = history.getRetentionMillis(header);
@@ -317,6 +321,7 @@ final class RecordStore {
         entriesBySequence.put(entry.sequence, entry);
         entriesByPublishTime.add(entry);
         assert areIndexesComplete();
+        return keptMillis;
     }
 
     private void removeRecord(RoutingKey routingKey) {
