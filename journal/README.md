@@ -326,7 +326,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 282: a private service's standby never took over after a lapse](bug-282-private-standby-after-lapse.md)
 - [Bug 283: the retry of a failed widening undid a removal](bug-283-widening-retry-undoes-removal.md)
 - [Bug 284: shortening and restoring `service_lifetime` revived a withdrawn or replaced record](bug-284-restored-lifetime-revives-record.md)
-- [Bug 285: a call with a second key fails the first key's pending call (open)](bug-285-second-key-fails-pending-call.md)
+- [Bug 285: a call with a second key fails the first key's pending call (partly fixed)](bug-285-second-key-fails-pending-call.md)
 - [Bug 286: a late result hid that a host's key was retired](bug-286-late-result-hides-retirement.md)
 - [Bug 290: a change behind a closing refusal was executed without a response](bug-290-request-behind-closing-refusal.md)
 - [Bug 291: an empty path meant the working directory](bug-291-empty-path.md)

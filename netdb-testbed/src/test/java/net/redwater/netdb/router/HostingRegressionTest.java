@@ -75,15 +75,28 @@ class HostingRegressionTest {
     }
 
     @Test
-    @KnownIssue(bug = "285", failure = "result of the first key's call")
     void singlePublishesWithTwoKeysOnOneRouterAreBothSaved() {
+        assertPublishesOfTwoKeysSaved(0);
+    }
+
+    /** The later call does not wait that long for the earlier one. */
+    @Test
+    @KnownIssue(bug = "285", failure = "result of the first key's call")
+    void singlePublishesWithTwoKeysAreBothSavedAfterLostLookups() {
+        assertPublishesOfTwoKeysSaved(3000);
+    }
+
+    private void assertPublishesOfTwoKeysSaved(long lookupLossMillis) {
         cluster.delegateKey(Duration.ofDays(1));
+        host.requestFaults.put(RequestType.LOOKUP, RequestFault.DROP_REQUEST);
 
         Call first = host.submitCall(Kind.PUBLISH_ONCE, createArguments(MASTER_KEY));
         Call second = host.submitCall(Kind.PUBLISH_ONCE, createArguments(1));
+        cluster.network.advanceTime(lookupLossMillis);
+        host.requestFaults.clear();
 
-        assertThat(awaitResult(first)).as("result of the first key's call").isInstanceOf(PublishResult.Saved.class);
         assertSaved(second);
+        assertThat(awaitResult(first)).as("result of the first key's call").isInstanceOf(PublishResult.Saved.class);
     }
 
     @Test

@@ -25,6 +25,9 @@ final class CheckedPublishQueue {
     /** The time that a request takes beyond its tunnel's round trip if the replicas answer at once. */
     private static final long PROMPT_FAN_OUT_MILLIS = 300;
 
+    /** A call waits this long for the earlier calls of other keys, which its signature would end. That leaves time for two stores. */
+    private static final long MAX_OTHER_KEY_WAIT_MILLIS = 2000;
+
     private final ClientContext context;
     private final RecordProbe probe;
     private final Queue<Call> calls = new ArrayDeque<>();
@@ -71,6 +74,14 @@ final class CheckedPublishQueue {
                         MAX_OPTIONAL_CHECK_MILLIS,
                         () -> call.checkTimer = context.schedule(computeSlowPathWaitMillis(publish), stopWaiting))
                 : context.schedule(shouldSkipLookup(publish) ? 0 : renewalCheckMillis, stopWaiting);
+        long otherKeyWaitMillis =
+                publish.getRemainingMillis() - (AttemptScheduler.OPERATION_TIMEOUT_MILLIS - MAX_OTHER_KEY_WAIT_MILLIS);
+        if (publish.followsCallOfOtherKey() && otherKeyWaitMillis > 0) {
+            call.otherKeyTimer = context.schedule(otherKeyWaitMillis, () -> {
+                call.otherKeyTimer = null;
+                startReadyCalls();
+            });
+        }
         return call;
     }
 
@@ -125,7 +136,7 @@ final class CheckedPublishQueue {
     }
 
     /** Starts one call per task, because sealing a record for 127 clients occupies the loop for about 10 ms. */
-    private void startReadyCalls() {
+    void startReadyCalls() {
         if (startScheduled || !isNextCallReady()) {
             return;
         }
@@ -144,7 +155,10 @@ final class CheckedPublishQueue {
 
     private boolean isNextCallReady() {
         Call call = calls.peek();
-        return call != null && call.starter != null && !call.publish.isAwaitingEarlierCall();
+        return call != null
+                && call.starter != null
+                && !call.publish.isAwaitingEarlierCall()
+                && (call.otherKeyTimer == null || !call.publish.followsCallOfOtherKey());
     }
 
     private final class Call implements Cancellable {
@@ -153,6 +167,7 @@ final class CheckedPublishQueue {
         private final Publish publish;
         private Cancellable check = Cancellable.NONE;
         private Cancellable checkTimer = Cancellable.NONE;
+        private @Nullable Cancellable otherKeyTimer;
         private @Nullable Runnable starter;
 
         Call(
@@ -177,6 +192,9 @@ final class CheckedPublishQueue {
         @Override
         public void cancel() {
             calls.remove(this);
+            if (otherKeyTimer != null) {
+                otherKeyTimer.cancel();
+            }
             cancelCheck();
             startReadyCalls();
         }

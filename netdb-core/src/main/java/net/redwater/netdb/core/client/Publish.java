@@ -318,6 +318,11 @@ final class Publish implements PublishOperation.Draft {
         return !getHost().tiedWithdrawals().isEmpty() || (!getHost().widenings().isEmpty() && isWideningForbidden());
     }
 
+    /** Returns whether an earlier call with another key of the service has no result yet. */
+    boolean followsCallOfOtherKey() {
+        return getHost().earlierCalls().hasPendingCall();
+    }
+
     private boolean isWideningForbidden() {
         return policy == ReaderPolicy.KEEP_RESTRICTION && getHost().readers().isWidenedBy(clients);
     }

@@ -283,6 +283,7 @@ public final class Publisher {
         }
         runWhenIdle(() -> {
             close();
+            Objects.requireNonNull(successor.host).queue().startReadyCalls();
             successor.scheduleIdleCheck();
         });
     }
