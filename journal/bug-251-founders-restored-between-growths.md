@@ -1,4 +1,4 @@
-# Bug 251: founders that were restored to a time between two growths formed a second network
+# Bug 251: founders that were restored to a time between two growths formed a second network (partly fixed)
 
 **Found by** a model tester, from reading, and confirmed in a simulation. It has not been shown on router processes.
 
@@ -13,3 +13,5 @@
 **Cost.** A row in `state.db`, written at each change of a founder's backup.
 
 **Not covered.** Until a holder reaches them, the founders serve their table, as in [bug 19](bug-19-erased-founders.md#behind-a-partition). It stays if they first admit a volunteer, or change their roster and restart.
+
+`RosterBackupTest.foundersThatAreRestoredToATimeBetweenTwoGrowthsSaveNothingBehindAPartition` is expected to fail.
