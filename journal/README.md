@@ -348,9 +348,11 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](bug-410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](bug-411-duration-by-the-system-clock.md)
+- [Bug 412: a publication that waited at the limit on services undid the removal by an ended registration](bug-412-waiting-publication-undoes-ended-removal.md)
+- [Bug 413: after a restart of the network with one floodfill down, a withdrawal lost its service's restriction](bug-413-provisional-answers-drop-restriction.md)
+- [Bug 414: registering a new delegation is `UNAVAILABLE` on a slow path (partly fixed)](bug-414-new-delegation-times-out.md)
 - [Bug 415: errors for UTF-16 key files and invisible characters did not name the cause](bug-415-key-file-encoding.md)
 - [Bug 450: two quick polls undid the joint listing of many candidates](bug-450-polls-undo-a-joint-listing.md)
-- [Bug 412: a publication that waited at the limit on services undid the removal by an ended registration](bug-412-waiting-publication-undoes-ended-removal.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host (open)](bug-I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)

@@ -19,6 +19,8 @@
 | 3.0 s; 3.5 s; 4.0 s | `UNAVAILABLE` | `SAVED` in 7.2 s; 8.1 s; 9.2 s |
 | 4.2 to 6.0 s | `UNAVAILABLE` | `UNAVAILABLE` |
 
+On router processes behind a round trip of 3.3 s, 4 of 4 removals were `UNAVAILABLE` before the fix, and `SAVED` in 6.7 to 6.8 s after it.
+
 **Cost.** At round trips of 2.8 to 3 s, the lookup could have answered. The change is now one [without a lookup](../docs/services.md#what-a-host-cannot-know) there too.
 
 **Still open.** Two stores do not fit above a round trip of about 4.5 s, while an update succeeds up to about 6 s. With one store, the removal could replace a narrower record that the host has missed,

@@ -9,6 +9,6 @@ The publication's retry readmitted that client in 4 of 4 rounds.
 
 **Fix.** A publication that has waited says so. It has signed nothing, so any narrower record since its call ends its permission, whichever publisher has signed it.
 
-**Test.** `LocalRemovalAtServiceLimitTest`.
+**Test.** `LocalRemovalAtServiceLimitTest`. In the tester's steps on router processes, the retry is now `REJECTED` in 4 of 4 rounds.
 
 **Cost.** None known.

@@ -76,22 +76,22 @@ class HostingRegressionTest {
 
     @Test
     void singlePublishesWithTwoKeysOnOneRouterAreBothSaved() {
-        assertPublishesOfTwoKeysSaved(0);
+        assertPublishesOfTwoKeysSaved(createArguments(1), 0);
     }
 
-    /** The later call does not wait that long for the earlier one. */
+    /** The later call needs no lookup, and does not wait that long for the earlier one. */
     @Test
     @KnownIssue(bug = "285", failure = "result of the first key's call")
     void singlePublishesWithTwoKeysAreBothSavedAfterLostLookups() {
-        assertPublishesOfTwoKeysSaved(3000);
+        assertPublishesOfTwoKeysSaved(new Arguments(1, ALL_READERS, true, false, 0, NEVER), 4000);
     }
 
-    private void assertPublishesOfTwoKeysSaved(long lookupLossMillis) {
+    private void assertPublishesOfTwoKeysSaved(Arguments secondArguments, long lookupLossMillis) {
         cluster.delegateKey(Duration.ofDays(1));
         host.requestFaults.put(RequestType.LOOKUP, RequestFault.DROP_REQUEST);
 
         Call first = host.submitCall(Kind.PUBLISH_ONCE, createArguments(MASTER_KEY));
-        Call second = host.submitCall(Kind.PUBLISH_ONCE, createArguments(1));
+        Call second = host.submitCall(Kind.PUBLISH_ONCE, secondArguments);
         cluster.network.advanceTime(lookupLossMillis);
         host.requestFaults.clear();
 

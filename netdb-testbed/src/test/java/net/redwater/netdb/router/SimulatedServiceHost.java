@@ -66,6 +66,10 @@ final class SimulatedServiceHost implements NodeCustomizer {
 
     final SimulatedStateDatabase database = new SimulatedStateDatabase();
     final Map<RequestType, RequestFault> requestFaults = new EnumMap<>(RequestType.class);
+
+    /** Takes effect at the next start of the router. */
+    long uplinkDelayMillis;
+
     private final HostingCluster cluster;
     private final HostingHistory history;
     private final int index;
@@ -169,6 +173,13 @@ final class SimulatedServiceHost implements NodeCustomizer {
     @Override
     public Environment customizeEnvironment(int routerIndex, Environment original) {
         environment = original.withStorage(database.openNamespace("core", original.scheduler()))
+                .withTransport(
+                        uplinkDelayMillis == 0
+                                ? original.transport()
+                                : (destination, datagram) -> original.scheduler()
+                                        .schedule(
+                                                uplinkDelayMillis,
+                                                () -> original.transport().send(destination, datagram)))
                 .withCrypto(new ForwardingCryptoSuite(original.crypto()) {
                     /** The input of the last hash. A record's body is hashed just before its header is signed. */
                     private byte[][] hashedParts = {};

@@ -28,6 +28,9 @@ final class CheckedPublishQueue {
     /** A call waits this long for the earlier calls of other keys, which its signature would end. That leaves time for two stores. */
     private static final long MAX_OTHER_KEY_WAIT_MILLIS = 2000;
 
+    /** A withdrawal then accepts provisional answers. Without them it would carry no restriction, or sign with too little time for two stores. */
+    private static final long MAX_WITHDRAWAL_SEARCH_MILLIS = 2000;
+
     private final ClientContext context;
     private final RecordProbe probe;
     private final Queue<Call> calls = new ArrayDeque<>();
@@ -74,6 +77,9 @@ final class CheckedPublishQueue {
                         MAX_OPTIONAL_CHECK_MILLIS,
                         () -> call.checkTimer = context.schedule(computeSlowPathWaitMillis(publish), stopWaiting))
                 : context.schedule(shouldSkipLookup(publish) ? 0 : renewalCheckMillis, stopWaiting);
+        if (publish.isWithdrawal()) {
+            call.searchTimer = context.schedule(MAX_WITHDRAWAL_SEARCH_MILLIS, probe::endSearches);
+        }
         long otherKeyWaitMillis =
                 publish.getRemainingMillis() - (AttemptScheduler.OPERATION_TIMEOUT_MILLIS - MAX_OTHER_KEY_WAIT_MILLIS);
         if (publish.followsCallOfOtherKey() && otherKeyWaitMillis > 0) {
@@ -167,6 +173,7 @@ final class CheckedPublishQueue {
         private final Publish publish;
         private Cancellable check = Cancellable.NONE;
         private Cancellable checkTimer = Cancellable.NONE;
+        private Cancellable searchTimer = Cancellable.NONE;
         private @Nullable Cancellable otherKeyTimer;
         private @Nullable Runnable starter;
 
@@ -201,6 +208,7 @@ final class CheckedPublishQueue {
 
         void cancelCheck() {
             checkTimer.cancel();
+            searchTimer.cancel();
             check.cancel();
         }
     }

@@ -1,5 +1,8 @@
 package net.redwater.netdb.core.client;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import net.redwater.netdb.core.overload.AttemptQueue;
@@ -16,6 +19,11 @@ public final class DirectoryClient {
     private final OperationTracker operations;
     private final OperationGuard guard;
     private final SharedLookups lookups;
+
+    /** The operations without a result, by their sequence number. */
+    private final Map<Long, LookupOperation> pendingOperations = new LinkedHashMap<>();
+
+    private long operationCount;
 
     /** Creates an application's client, whose share of {@code versionMemory} is limited. */
     DirectoryClient(ClientContext context, VersionMemory versionMemory, byte[] identitySecret) {
@@ -63,6 +71,7 @@ public final class DirectoryClient {
             LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
         VersionMemory.Slot versionSlot = slotFactory.apply(target.getKey());
         ResultTimeCheck timeCheck = new ResultTimeCheck(context, target, versionSlot);
+        long sequenceNumber = operationCount++;
         LookupOperation operation = new LookupOperation(
                 context,
                 target,
@@ -70,10 +79,19 @@ public final class DirectoryClient {
                 ticket,
                 context.getMonotonicMillis() - waitMillis,
                 recordObserver,
-                result -> callback.accept(timeCheck.checkResult(result)));
+                result -> {
+                    pendingOperations.remove(sequenceNumber);
+                    callback.accept(timeCheck.checkResult(result));
+                });
+        pendingOperations.put(sequenceNumber, operation);
         operation.start();
         // The guard discards this result.
         return () -> operation.finish(new OperationResult.Unavailable("the lookup was cancelled"));
+    }
+
+    /** Applies {@link LookupOperation#endSearch} to the lookups in progress. */
+    void endSearches() {
+        List.copyOf(pendingOperations.values()).forEach(LookupOperation::endSearch);
     }
 
     /** Returns whether a lookup would be sent at once. An earlier one waits for a table and a tunnel. */

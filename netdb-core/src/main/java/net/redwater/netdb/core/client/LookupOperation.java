@@ -65,6 +65,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
     /** Whether a quorum has answered with an older version than the identity has seen. */
     private boolean rolledBack;
 
+    /** Whether the last response left a sufficient read, which is withheld in order to ask the missing replicas through further tunnels. */
+    private boolean isReadWithheld;
+
+    private boolean isSearchEnded;
+
     LookupOperation(
             ClientContext context,
             LookupTarget target,
@@ -170,7 +175,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 scheduler.haveAllTunnelsResponded() && groups.senior().stream().noneMatch(tally::hasUnbackedClaim);
             case NONE -> false;
         };
-        if (sufficient && !awaitsMissingReplicas(attempt, groups) && tryFinishRead(groups, strength)) {
+        isReadWithheld = sufficient && awaitsMissingReplicas(attempt, groups);
+        if (sufficient && !isReadWithheld && tryFinishRead(groups, strength)) {
             return true;
         }
         int previousProgress = progress;
@@ -194,13 +200,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     @Override
     public void handleTimeout() {
         ReplicaGroups groups = getGroups();
-        ReadTally.Strength strength = tally.getStrength(groups);
-        boolean finished = strength == ReadTally.Strength.NONE
-                ? readGroups != null
-                        && tally.isResultPlausible(readGroups)
-                        && tryFinishRead(readGroups, ReadTally.Strength.READ)
-                : tryFinishRead(groups, strength);
-        if (finished) {
+        if (tryFinishLatestRead(groups)) {
             return;
         }
         OperationResult failure = describeFailure(groups);
@@ -220,6 +220,23 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
     }
 
+    /** Ends the wait for the replicas that provisional answers lack, so that a sufficient read gives the result now or when it arrives. */
+    void endSearch() {
+        isSearchEnded = true;
+        if (isReadWithheld && (state == State.ASKING_REPLICAS || state == State.ASKING_PROXIES) && !isObsolete()) {
+            tryFinishLatestRead(getGroups());
+        }
+    }
+
+    private boolean tryFinishLatestRead(ReplicaGroups groups) {
+        ReadTally.Strength strength = tally.getStrength(groups);
+        return strength == ReadTally.Strength.NONE
+                ? readGroups != null
+                        && tally.isResultPlausible(readGroups)
+                        && tryFinishRead(readGroups, ReadTally.Strength.READ)
+                : tryFinishRead(groups, strength);
+    }
+
     void finish(OperationResult result) {
         if (state != State.FINISHED) {
             state = State.FINISHED;
@@ -235,7 +252,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private boolean awaitsMissingReplicas(Attempt attempt, ReplicaGroups groups) {
         long responseMillis =
                 context.getMonotonicMillis() + 2 * attempt.tunnel().getRoundTripMillis();
-        return tally.isProvisional(groups)
+        return !isSearchEnded
+                && tally.isProvisional(groups)
                 && (!scheduler.haveAllTunnelsResponded()
                         || context.tunnels().getTunnels().stream().anyMatch(this::prefersTunnel))
                 && responseMillis - startMillis <= AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2;

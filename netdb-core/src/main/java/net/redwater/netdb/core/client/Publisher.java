@@ -255,9 +255,10 @@ public final class Publisher {
 
     /** Looks the service's record up, so that {@link #getVersionFloor} is current. {@code callback} also runs after a failure. */
     public Cancellable refreshVersionFloor(Runnable callback) {
-        return Objects.requireNonNull(host)
-                .probe()
-                .findNewestVersion(version -> callback.run(), failure -> callback.run());
+        RecordProbe probe = Objects.requireNonNull(host).probe();
+        // The lookup of the publish that follows asks for missing replicas, and the call has no time to do so twice.
+        context.schedule(0, probe::endSearches);
+        return probe.findNewestVersion(version -> callback.run(), failure -> callback.run());
     }
 
     /** Stops republishing, and cancels the publishes of {@link #hostService}. Single publishes and withdrawals continue. */

@@ -121,6 +121,11 @@ final class RecordProbe {
         });
     }
 
+    /** Lets the lookups in progress end with provisional answers, without asking for the missing replicas any further. */
+    void endSearches() {
+        client.endSearches();
+    }
+
     /**
      * A lookup that fails long before its timeout has read the replicas, and only the disk or a disputed time withheld its result. If
      * they hold just a retirement, the host may resume as if they held nothing.
