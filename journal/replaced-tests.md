@@ -527,3 +527,15 @@ These verdicts are from reading, by a model that wrote none of the changes. It r
 | `congestedRelaysRefuseBuildsBeforeLookups` | **Weaker** than the test before `cb87c8bf` | It counts a response without replies as a successful lookup, and any incomplete build as refused. It requires neither one reply nor `relay_builds_refused`. |
 | `ClientTest`, a longer lifetime (bug 100) | Accepted | The old `REJECTED` was the bug. The new test requires `UNAVAILABLE` from exactly the current lifetime, and `FloodfillTest` still requires the refusal of 1 ms more. |
 | `InvalidAttachmentTest` | Stricter | `LARGE, LARGE` is the old case with its assertion, and 6 cases are new. |
+
+## The estimate of a silent third, narrowed
+
+`RemovalEstimator` now has the three limits that the second reading missed. Each has a test in `RemovalEstimatorTest`, which fails with the former estimate.
+
+| Limit | Reason |
+|---|---|
+| A volunteer does not count if one fault has silenced it since 120 s before its earliest admission. That holds in later outages too. | It is listed at most 60 s before its activation, and only within 60 s of a reply. The reading's 60 s were too few. |
+| A silent member does not count once it is certainly removed. | The third is taken at each admission. |
+| A volunteer that answers counts against the third from its latest admission. | Before that it may be in no table. |
+
+Seed 1000191, which had caused the widening, still passes. The model that narrowed the estimate also wrote these tests.

@@ -15,6 +15,9 @@ final class RemovalEstimator {
     /** R15 stops blocking removals once every record has expired, which takes longer than this. */
     private static final long MIN_BLOCKING_MICROS = 3_600_000_000L;
 
+    /** A candidate is listed at most 60 s before its admission, and only within 60 s of its latest reply. */
+    private static final long MAX_SILENCE_BEFORE_ADMISSION_MICROS = 120_000_000;
+
     private final List<RouterTimeline> floodfills;
     private final AdmissionDelay readmissionDelay;
 
@@ -116,23 +119,23 @@ final class RemovalEstimator {
     private void classifyPeriod(Period period) {
         long timeMicros = period.fromMicros();
         int listedCount = 0;
-        int silentCount = 0;
+        List<RouterTimeline> silentMembers = new ArrayList<>();
         int removableCount = 0;
         for (RouterTimeline floodfill : floodfills) {
-            List<Period> current = floodfill.listOutages().stream()
-                    .filter(outage -> outage.contains(timeMicros))
-                    .toList();
             if (floodfill.admission().fromMicros() <= timeMicros
-                    && current.stream().allMatch(outage -> timeMicros < findLatestRemovalTime(outage))) {
+                    && !hasMissedListing(floodfill, timeMicros)
+                    && !isCertainlyRemoved(floodfill, timeMicros)) {
                 listedCount++;
                 if (Period.anyContains(floodfill.listSilences(), timeMicros)) {
-                    silentCount++;
-                } else if (current.stream()
-                        .anyMatch(outage -> timeMicros >= outage.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS)) {
+                    silentMembers.add(floodfill);
+                } else if (floodfill.listOutages().stream()
+                        .anyMatch(outage -> outage.contains(timeMicros)
+                                && timeMicros >= outage.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS)) {
                     removableCount++;
                 }
             }
         }
+        int silentCount = silentMembers.size();
         long servingCount = floodfills.stream()
                 .filter(floodfill -> floodfill.admission().untilMicros() <= timeMicros
                         && !Period.anyContains(floodfill.listOutages(), timeMicros))
@@ -147,26 +150,61 @@ final class RemovalEstimator {
                 splitOutages.add(period);
             }
         } else {
-            addMassOutageAfterAdmissions(period, silentCount, listedCount - removableCount);
+            addMassOutageAfterAdmissions(period, silentMembers, listedCount - removableCount - silentCount);
         }
         if (2 * silentCount >= listedCount) {
             majorityOutages.add(period);
         }
     }
 
-    /** Volunteers that are silent in {@code period} and may be admitted in it can complete a silent third, which blocks the pending removals. */
-    private void addMassOutageAfterAdmissions(Period period, int silentCount, int listedCount) {
-        long[] admissionTimesMicros = floodfills.stream()
-                .filter(floodfill -> Period.anyContains(floodfill.listSilences(), period.fromMicros()))
-                .mapToLong(floodfill -> floodfill.admission().fromMicros())
-                .filter(timeMicros -> timeMicros > period.fromMicros() && timeMicros < period.untilMicros())
+    /**
+     * Volunteers that are silent in {@code period} and may be admitted in it can complete a silent third, which blocks the pending removals.
+     * {@code silentMembers} and {@code answeringCount} are those of its start.
+     */
+    private void addMassOutageAfterAdmissions(Period period, List<RouterTimeline> silentMembers, int answeringCount) {
+        long startMicros = period.fromMicros();
+        List<RouterTimeline> volunteers = floodfills.stream()
+                .filter(floodfill -> floodfill.admission().fromMicros() > startMicros
+                        && floodfill.admission().fromMicros() < period.untilMicros())
+                .toList();
+        long[] admissionTimesMicros = volunteers.stream()
+                .filter(volunteer -> Period.anyContains(volunteer.listSilences(), startMicros)
+                        && !hasMissedListing(volunteer, startMicros))
+                .mapToLong(volunteer -> volunteer.admission().fromMicros())
                 .sorted()
                 .toArray();
         for (int count = 1; count <= admissionTimesMicros.length; count++) {
-            if (3 * (silentCount + count) >= listedCount + count) {
-                massOutages.add(new Period(admissionTimesMicros[count - 1], period.untilMicros()));
+            long timeMicros = admissionTimesMicros[count - 1];
+            long silentCount = count
+                    + silentMembers.stream()
+                            .filter(member -> !isCertainlyRemoved(member, timeMicros))
+                            .count();
+            long admittedCount = volunteers.stream()
+                    .filter(volunteer -> !Period.anyContains(volunteer.listOutages(), startMicros)
+                            && estimateAdmission(volunteer).untilMicros() <= timeMicros)
+                    .count();
+            if (3 * silentCount >= silentCount + answeringCount + admittedCount) {
+                massOutages.add(new Period(timeMicros, period.untilMicros()));
                 return;
             }
         }
+    }
+
+    private boolean isCertainlyRemoved(RouterTimeline floodfill, long timeMicros) {
+        return floodfill.listOutages().stream()
+                .anyMatch(outage -> outage.contains(timeMicros) && timeMicros >= findLatestRemovalTime(outage));
+    }
+
+    /**
+     * Returns whether a volunteer's silence at {@code timeMicros} began too early for its listing. It may answer between two faults, so
+     * they are not merged. A floodfill whose admission is exact is imported, and needs no listing.
+     */
+    private static boolean hasMissedListing(RouterTimeline floodfill, long timeMicros) {
+        Period admission = floodfill.admission();
+        return admission.fromMicros() < admission.untilMicros()
+                && floodfill.hasFault(fault -> fault.kind().isOutage()
+                        && fault.kind() != FaultInterval.Kind.OPTED_OUT
+                        && fault.fromMicros() <= admission.fromMicros() - MAX_SILENCE_BEFORE_ADMISSION_MICROS
+                        && fault.overlaps(timeMicros, timeMicros));
     }
 }

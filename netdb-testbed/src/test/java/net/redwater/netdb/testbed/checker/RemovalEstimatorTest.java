@@ -3,8 +3,10 @@ package net.redwater.netdb.testbed.checker;
 import static net.redwater.netdb.testbed.checker.SyntheticRun.toMicros;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,9 +49,94 @@ class RemovalEstimatorTest {
                         index < silentFounderCount || index >= 13 ? List.of(cutOff) : List.of()))
                 .toList();
 
+        assertFirstRemovalIsCertain(floodfills, isRemovalCertain);
+    }
+
+    /** 4 of 13 founders are cut off from 200 s. 2 volunteers that may be admitted at {@code admissionSecond} make 6 of 15. */
+    @ParameterizedTest
+    @CsvSource({"250, 130, true", "250, 131, false"})
+    void volunteersThatAreSilentForTwoMinutesBeforeTheirAdmissionBlockNoRemoval(
+            int admissionSecond, int silenceSecond, boolean isRemovalCertain) {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, 4, Period.at(0), createCutOff(200));
+        addFloodfills(floodfills, 9, Period.at(0));
+        addFloodfills(floodfills, 2, createAdmission(admissionSecond, 600), createCutOff(silenceSecond));
+
+        assertFirstRemovalIsCertain(floodfills, isRemovalCertain);
+    }
+
+    /** A pause of 5 founders delays all removals until 275 s, so only the missed listing excludes the volunteers of 190 s. */
+    @ParameterizedTest
+    @CsvSource({"70, true", "71, false"})
+    void volunteersThatHaveMissedTheirListingCountInNoLaterOutage(int silenceSecond, boolean isRemovalCertain) {
+        FaultInterval pause = new FaultInterval(FaultInterval.Kind.PAUSED, toMicros(100), toMicros(150), "paused");
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, 4, Period.at(0), createCutOff(200));
+        addFloodfills(floodfills, 5, Period.at(0), pause);
+        addFloodfills(floodfills, 4, Period.at(0));
+        addFloodfills(floodfills, 2, createAdmission(190, 600), createCutOff(silenceSecond));
+
+        assertFirstRemovalIsCertain(floodfills, isRemovalCertain);
+    }
+
+    @Test
+    void volunteersThatAnswerBetweenTwoFaultsMayBeListed() {
+        FaultInterval pause = new FaultInterval(FaultInterval.Kind.PAUSED, toMicros(100), toMicros(180), "paused");
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, 4, Period.at(0), createCutOff(200));
+        addFloodfills(floodfills, 9, Period.at(0));
+        addFloodfills(floodfills, 2, createAdmission(250, 600), pause, createCutOff(183));
+
+        assertFirstRemovalIsCertain(floodfills, false);
+    }
+
+    /** Of 13 founders, 2 are cut off from 100 s and removed by 220 s, and 2 from 200 s. Only with all 4 are 2 volunteers a third. */
+    @ParameterizedTest
+    @CsvSource({"219, false", "220, true"})
+    void membersThatAreRemovedBeforeAnAdmissionCompleteNoThird(int admissionSecond, boolean isRemovalCertain) {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, 2, Period.at(0), createCutOff(200));
+        addFloodfills(floodfills, 2, Period.at(0), createCutOff(100));
+        addFloodfills(floodfills, 9, Period.at(0));
+        addFloodfills(floodfills, 2, createAdmission(admissionSecond, 600), createCutOff(200));
+
+        assertFirstRemovalIsCertain(floodfills, isRemovalCertain);
+    }
+
+    /** 4 of 13 founders and a volunteer of 250 s are 5 silent members of 14, but under a third with 2 more that answer. */
+    @ParameterizedTest
+    @CsvSource({"2, 250, true", "2, 251, false", "1, 250, false"})
+    void answeringVolunteersCountAgainstAThirdOnceTheyAreCertainlyAdmitted(
+            int answeringCount, int latestAdmissionSecond, boolean isRemovalCertain) {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, 4, Period.at(0), createCutOff(200));
+        addFloodfills(floodfills, 9, Period.at(0));
+        addFloodfills(floodfills, 1, createAdmission(250, 600), createCutOff(200));
+        addFloodfills(floodfills, answeringCount, createAdmission(230, latestAdmissionSecond));
+
+        assertFirstRemovalIsCertain(floodfills, isRemovalCertain);
+    }
+
+    /** Returns a fault that lasts until 500 s. */
+    private static FaultInterval createCutOff(int startSecond) {
+        return new FaultInterval(FaultInterval.Kind.CUT_OFF, toMicros(startSecond), toMicros(500), "cut off");
+    }
+
+    private static Period createAdmission(int earliestSecond, int latestSecond) {
+        return new Period(toMicros(earliestSecond), toMicros(latestSecond));
+    }
+
+    private static void addFloodfills(
+            List<RouterTimeline> floodfills, int count, Period admission, FaultInterval... faults) {
+        IntStream.range(floodfills.size(), floodfills.size() + count)
+                .forEach(index ->
+                        floodfills.add(new RouterTimeline(index, index, Period.at(0), admission, List.of(faults))));
+    }
+
+    private static void assertFirstRemovalIsCertain(List<RouterTimeline> floodfills, boolean expected) {
         Removals removals =
                 new RemovalEstimator(floodfills, new AdmissionDelay(0, 0)).estimateRemovals(floodfills.get(0));
 
-        assertThat(removals.certain()).hasSize(isRemovalCertain ? 1 : 0);
+        assertThat(removals.certain()).hasSize(expected ? 1 : 0);
     }
 }
