@@ -75,5 +75,4 @@ Two histories give the floodfills of one side the same disks and datagrams:
 
 The 5 have the same disks in both. The 2 others report the removal in 2, but so can 2 liars in 1, where promise 1 demands answers. `RemovalAgreementTest.removedFloodfillsDoNotServeBesideMembersThatAreRestoredToBeforeTheRemoval` is expected to fail.
 
-By reading, a second case remains, which no test shows. Members that miss a removal, and are removed in the next, can get their third from the floodfills of both removals if all return behind one partition.
-4 of them make a read. Closing it needs votes that name the removals which the voter knows, or numbered rosters.
+A second case, of members that miss a removal and are removed in the next, is [bug 430](bug-430-third-from-two-removals.md).

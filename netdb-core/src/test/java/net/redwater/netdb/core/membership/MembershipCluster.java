@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -125,6 +126,18 @@ final class MembershipCluster {
         Set<Endpoint> endpoints = getEndpoints(side);
         network.setFilter(
                 datagram -> endpoints.contains(datagram.source()) == endpoints.contains(datagram.destination()));
+    }
+
+    /** Makes every router ignore the requests of {@code type} from {@code senders}, until its handler is restored. */
+    void dropRequests(MembershipMessage type, List<MembershipRouter> senders) {
+        Set<Endpoint> endpoints = getEndpoints(senders);
+        routers.forEach(router -> router.overrideHandler(
+                request -> {
+                    if (!endpoints.contains(request.getSource())) {
+                        router.getMembership().handleRequest(request);
+                    }
+                },
+                type));
     }
 
     /** Adds a recovery to the network file, which a router reads at its next start. */

@@ -59,14 +59,7 @@ class PartialRemovalTest {
         MembershipCluster cluster = removeOnMinority(1, MINORITY_SIZE, false);
         List<MembershipRouter> minority = getMinority(cluster, MINORITY_SIZE);
         List<MembershipRouter> majority = cluster.getRouters(0, TABLE_SIZE - MINORITY_SIZE);
-        Set<Endpoint> minorityEndpoints = MembershipCluster.getEndpoints(minority);
-        majority.forEach(router -> router.overrideHandler(
-                request -> {
-                    if (!minorityEndpoints.contains(request.getSource())) {
-                        router.getMembership().handleRequest(request);
-                    }
-                },
-                MembershipMessage.POLL));
+        cluster.dropRequests(MembershipMessage.POLL, minority);
         cluster.getRouter(0).restart();
         cluster.advanceTime(35_000);
         assertThat(cluster.getRouter(0).isServing())
@@ -75,6 +68,7 @@ class PartialRemovalTest {
         assertThat(findRemovers(cluster)).containsExactlyElementsOf(minority);
 
         cluster.partition(minority);
+        minority.forEach(MembershipRouter::restoreHandler);
         if (restart) {
             majority.forEach(MembershipRouter::restart);
         }
@@ -163,16 +157,7 @@ class PartialRemovalTest {
         MembershipCluster cluster = MembershipCluster.start(TABLE_SIZE, 0);
         cluster.advanceTime(40_000);
         List<MembershipRouter> minority = getMinority(cluster, minoritySize);
-        Set<Endpoint> minorityEndpoints = MembershipCluster.getEndpoints(minority);
-        for (MembershipRouter router : cluster.getRunningRouters()) {
-            router.overrideHandler(
-                    request -> {
-                        if (minorityEndpoints.contains(request.getSource())) {
-                            router.getMembership().handleRequest(request);
-                        }
-                    },
-                    MembershipMessage.CHECK_REMOVAL);
-        }
+        cluster.dropRequests(MembershipMessage.CHECK_REMOVAL, cluster.getRouters(0, TABLE_SIZE - minoritySize));
         cluster.getRouters(0, departedCount)
                 .forEach(optedOut ? router -> router.getMembership().optOut() : MembershipRouter::crash);
         cluster.waitUntil(

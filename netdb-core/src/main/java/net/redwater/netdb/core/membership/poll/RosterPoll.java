@@ -89,7 +89,7 @@ public final class RosterPoll {
      * @param freshVoteOpposed whether stale votes were counted against a fresh one for another roster
      * @param ownEntryDisputed whether so many voters lack this router that other routers' polls may remove it
      * @param freshlyConfirmed whether enough voters are fresh, and no stale vote for another roster was counted
-     * @param listingCount the number of voters that are known to list this router
+     * @param listingCount the number of voters whose entries {@code delta} keeps, and that are known to list this router and each other
      */
     public record Result(
             @Nullable RosterDelta delta,
@@ -520,6 +520,18 @@ public final class RosterPoll {
         return changeCount > Math.max(bases.get(0).size(), acceptedCount) / LARGE_CHANGE_DIVISOR;
     }
 
+    /** A voter that lacks another may have removed it, and the word of a removed member must not complete a third (R15). */
+    private int countListingVoters(RosterDelta delta) {
+        List<Long> keptPositions = tally.getVoters().stream()
+                .map(Contact::getPosition)
+                .filter(position -> bases.get(0).findMember(position) != null && !delta.affectsPosition(position))
+                .toList();
+        return tally.countVoters(
+                voter -> keptPositions.contains(voter.getPosition()),
+                roster -> roster.findMember(context.getOwnPosition()) != null
+                        && keptPositions.stream().allMatch(position -> roster.findMember(position) != null));
+    }
+
     private void finishPoll(VoteTally.@Nullable Outcome outcome) {
         cancel();
         RosterDelta delta = outcome == null ? null : outcome.accepted();
@@ -535,7 +547,7 @@ public final class RosterPoll {
                 freshVoteOpposed,
                 tally.isEntryDisputed(context.getOwnPosition()),
                 hasEnoughFresh && !freshVoteOpposed,
-                tally.countVoters(roster -> roster.findMember(context.getOwnPosition()) != null),
+                delta == null ? 0 : countListingVoters(delta),
                 availability,
                 hotKeyVotes,
                 startMonotonicMillis));

@@ -331,29 +331,33 @@ public final class RosterRefresher {
     private void countListings(RosterPoll.Result result, boolean wide, FloodfillTable table) {
         RosterPoll probingPoll = poll;
         boolean expired = lease.isExpired();
-        QuorumProbe.countInBothTables(
-                table,
-                expired ? tableReducer.apply(table) : table,
-                (countedTable, callback) -> new QuorumProbe(
-                        context,
-                        countedTable,
-                        expired ? QuorumProbe.createRetentionCheck(context) : QuorumProbe.createListingCheck(context),
-                        counts -> expired ? counts.reachesHalf() : !counts.isCutOff(),
-                        callback),
-                agreed -> {
-                    boolean reached = agreed.get(0);
-                    if (!Objects.equals(poll, probingPoll)) {
-                        return;
-                    }
-                    if (reached && expired) {
-                        // The votes may be from before the end of a partition.
-                        lease.renewLease();
-                        failureCount = 0;
-                        startAttempt();
-                    } else {
-                        reportResult(reached ? result : result.toFailure(), wide);
-                    }
-                });
+        Consumer<Boolean> callback = reached -> {
+            if (!Objects.equals(poll, probingPoll)) {
+                return;
+            }
+            if (reached && expired) {
+                // The votes may be from before the end of a partition.
+                lease.renewLease();
+                failureCount = 0;
+                startAttempt();
+            } else {
+                reportResult(reached ? result : result.toFailure(), wide);
+            }
+        };
+        if (expired) {
+            QuorumProbe.countInBothTables(
+                    table,
+                    tableReducer.apply(table),
+                    (countedTable, listener) -> new QuorumProbe(
+                            context,
+                            countedTable,
+                            QuorumProbe.createRetentionCheck(context),
+                            TableReachability::reachesHalf,
+                            listener),
+                    agreed -> callback.accept(agreed.get(0)));
+        } else {
+            new ListingCount(context, local.getRoster(), table, callback).sendProbes();
+        }
     }
 
     private void reportResult(RosterPoll.Result result, boolean wide) {

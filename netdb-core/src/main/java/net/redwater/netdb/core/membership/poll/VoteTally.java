@@ -117,17 +117,18 @@ final class VoteTally {
 
     /** Returns whether a fifth of the voters, and at least 2, are known to lack the member at {@code position}. */
     boolean isEntryDisputed(long position) {
-        int opponentCount = countVoters(roster -> roster.findMember(position) == null);
+        int opponentCount = countVoters(voter -> true, roster -> roster.findMember(position) == null);
         return opponentCount >= 2 && 5 * opponentCount >= getVoters().size();
     }
 
-    /** Returns the number of voters whose roster is known and satisfies {@code filter}. */
-    int countVoters(Predicate<Roster> filter) {
+    /** Returns the number of voters that satisfy {@code voterFilter}, and whose roster is known and satisfies {@code rosterFilter}. */
+    int countVoters(Predicate<Contact> voterFilter, Predicate<Roster> rosterFilter) {
         int voterCount = 0;
         for (Ballot ballot : ballots) {
             Roster roster = knownRosters.get(ballot.rosterDigest());
-            voterCount +=
-                    roster != null && filter.test(roster) ? ballot.voters().size() : 0;
+            if (roster != null && rosterFilter.test(roster)) {
+                voterCount += (int) ballot.voters().stream().filter(voterFilter).count();
+            }
         }
         return voterCount;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -61,6 +62,7 @@ public final class QuorumProbe {
     private final int[] agreementCounts;
     private final int[] failureCounts;
     private LongPredicate isSilent = position -> false;
+    private IntPredicate ownAnswers = index -> true;
     private boolean retriesDisagreements;
     private int sampleSize;
     private int askedCount;
@@ -82,11 +84,6 @@ public final class QuorumProbe {
         agreementCounts = new int[questions.count()];
         failureCounts = new int[questions.count()];
         sampleSize = members.size();
-    }
-
-    /** Returns the question whether a member's roster lists this floodfill. */
-    public static Questions createListingCheck(MembershipContext context) {
-        return Questions.create(MembershipMessage.CHECK_LISTING, List.of(context.getOwnPosition()));
     }
 
     /** Returns the question whether a member lists this floodfill, and has not prepared its removal. */
@@ -149,6 +146,12 @@ public final class QuorumProbe {
         return this;
     }
 
+    /** Makes this floodfill agree only to the questions whose indexes {@code newOwnAnswers} accepts, instead of to all. */
+    public QuorumProbe setOwnAnswers(IntPredicate newOwnAnswers) {
+        ownAnswers = newOwnAnswers;
+        return this;
+    }
+
     /** Asks a member again while it disagrees, as after {@code BUSY}, because it may be about to agree. */
     public QuorumProbe retryDisagreements() {
         retriesDisagreements = true;
@@ -204,7 +207,10 @@ public final class QuorumProbe {
         if (isSilent.test(member.getPosition())) {
             Arrays.setAll(failureCounts, index -> failureCounts[index] + 1);
         } else if (member.getPosition() == context.getOwnPosition()) {
-            Arrays.setAll(agreementCounts, index -> agreementCounts[index] + 1);
+            for (int index = 0; index < questions.count(); index++) {
+                int[] counts = ownAnswers.test(index) ? agreementCounts : failureCounts;
+                counts[index]++;
+            }
         } else {
             pendingCount++;
             sendRequest(member, new BitSet(), MAX_RETRY_COUNT);
