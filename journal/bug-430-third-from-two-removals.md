@@ -1,6 +1,6 @@
 # Bug 430: members that missed a removal get their third from the removed ones (partly fixed)
 
-**Found by** a model that read the fix of [bug 21](bug-21-returning-majority.md), and then in a simulation. It has not been run on real processes.
+**Found by** a model that read the fix of [bug 21](bug-21-returning-majority.md), and then in a simulation. One run of these steps on real processes did not show it, with or without the fix: every lookup in the table of 19 was `UNAVAILABLE`.
 
 **Steps.**
 
