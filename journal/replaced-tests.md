@@ -539,11 +539,15 @@ A model that wrote none of them read these at `61c2c3a4`, and ran the tests that
 | `CorruptionCheckTest.keepsFileOfUnknownSchemaVersion`: version 3, then 4 | As strict | Version 3 has become the current one, with which the test would pass without an unknown version. It will do so again unnoticed at the next change of the schema, since the number is a literal. |
 | `ScenarioExplorerTest` (`b69beac2`, `bb4b071f`) | Stricter | It keeps its 500 seeds, adds 256 for the new patterns, and has a new test of the hostile modes. The 500 alone need no longer contain every earlier pattern. |
 | `FaultStateTest` (`b69beac2`, `c2203f3a`) | As strict | The expected states gain the opt-out flag, as false, and the second commit only wraps lines. No case sets that flag. |
+
 ## The estimate of a silent third, narrowed
+
 `RemovalEstimator` now has the three limits that the second reading missed. Each has a test in `RemovalEstimatorTest`, which fails with the former estimate.
+
 | Limit | Reason |
 |---|---|
 | A volunteer does not count if one fault has silenced it since 120 s before its earliest admission. That holds in later outages too. | It is listed at most 60 s before its activation, and only within 60 s of a reply. The reading's 60 s were too few. |
 | A silent member does not count once it is certainly removed. | The third is taken at each admission. |
 | A volunteer that answers counts against the third from its latest admission. | Before that it may be in no table. |
+
 Seed 1000191, which had caused the widening, still passes. The model that narrowed the estimate also wrote these tests.
