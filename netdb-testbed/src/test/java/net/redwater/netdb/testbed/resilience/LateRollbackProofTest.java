@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.resilience;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -29,33 +30,40 @@ class LateRollbackProofTest {
     @Test
     void observersWithoutTheRecordProveTheRollbackWhenTheyReturn() {
         Fixture fixture = new Fixture(1);
-        SimulatedNetwork network = fixture.network;
-        ServiceIdentity service = Stream.generate(network::createService)
-                .limit(50)
-                .min(Comparator.comparingInt(
-                        candidate -> fixture.getReplicas(candidate).size()))
-                .orElseThrow();
-        List<SimulatedRouter> observers = fixture.floodfills.stream()
-                .filter(router -> !fixture.getReplicas(service).contains(router))
-                .limit(2)
-                .toList();
-        List<SimulatedRouter> restored = fixture.floodfills.stream()
-                .filter(router -> !observers.contains(router))
-                .toList();
-        network.advanceTime(10_000);
-        List<Integer> backupIds =
-                restored.stream().map(SimulatedRouter::createBackup).toList();
-        DirectoryAssertions.assertSaved(fixture.host, service, network.createRecord());
-        network.advanceTime(45_000);
-        network.partitionRouters(observers);
-        fixture.restoreBackups(restored, backupIds);
-        network.advanceTime(20_000);
+        ServiceIdentity service = fixture.createServiceWithFewestReplicas();
+        fixture.loseSaveWhileObserversAreCutOff(service);
 
-        network.removePartitions();
-        network.advanceTime(5000);
+        fixture.reconnectObservers();
 
-        assertThat(observers).hasSize(2);
         assertThat(fixture.reader.lookup(service.address())).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    void saveBeforeTheProofDoesNotReplaceALostLaterDelegation() {
+        assertThat(lookUpSaveThatPrecedesTheProof(-600)).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    /** The restored disks and the proof are as in the previous test, so an answer here would be a retired key's record there. */
+    @Test
+    @KnownIssue(bug = "460", failure = "lookup after the proof")
+    void saveBeforeTheProofIsFoundIfNoLostVersionIsHigher() {
+        assertThat(lookUpSaveThatPrecedesTheProof(-100))
+                .as("lookup after the proof")
+                .isInstanceOf(OperationResult.Found.class);
+    }
+
+    /** The lost save is that of a delegation with an issue offset of -300 s. */
+    private static OperationResult lookUpSaveThatPrecedesTheProof(long issueOffsetSeconds) {
+        Fixture fixture = new Fixture(1);
+        ServiceIdentity service = fixture.createServiceWithFewestReplicas();
+        ServiceIdentity survivingKey = fixture.createDelegatedKey(service, issueOffsetSeconds);
+        fixture.loseSaveWhileObserversAreCutOff(fixture.createDelegatedKey(service, -300));
+        DirectoryAssertions.assertSaved(
+                fixture.network.getRouter(FOUNDER_COUNT + 2), survivingKey, fixture.network.createRecord());
+
+        fixture.reconnectObservers();
+
+        return fixture.reader.lookup(service.address());
     }
 
     @Test
@@ -154,6 +162,44 @@ class LateRollbackProofTest {
             floodfills = new ArrayList<>(network.getRouters().subList(0, FOUNDER_COUNT));
             host = network.getRouter(FOUNDER_COUNT);
             reader = network.getRouter(FOUNDER_COUNT + 1);
+        }
+
+        ServiceIdentity createServiceWithFewestReplicas() {
+            return Stream.generate(network::createService)
+                    .limit(50)
+                    .min(Comparator.comparingInt(
+                            candidate -> getReplicas(candidate).size()))
+                    .orElseThrow();
+        }
+
+        ServiceIdentity createDelegatedKey(ServiceIdentity service, long issueOffsetSeconds) {
+            Instant issuedAt = Instant.ofEpochMilli(network.getTimeMillis()).plusSeconds(issueOffsetSeconds);
+            return service.delegate(network.getCrypto(), issuedAt, issuedAt.plusSeconds(86_400));
+        }
+
+        /** Restores all floodfills to before a save, except 2 that are no replicas of {@code service}. */
+        void loseSaveWhileObserversAreCutOff(ServiceIdentity service) {
+            List<SimulatedRouter> observers = floodfills.stream()
+                    .filter(router -> !getReplicas(service).contains(router))
+                    .limit(2)
+                    .toList();
+            assertThat(observers).hasSize(2);
+            List<SimulatedRouter> restored = floodfills.stream()
+                    .filter(router -> !observers.contains(router))
+                    .toList();
+            network.advanceTime(10_000);
+            List<Integer> backupIds =
+                    restored.stream().map(SimulatedRouter::createBackup).toList();
+            DirectoryAssertions.assertSaved(host, service, network.createRecord());
+            network.advanceTime(45_000);
+            network.partitionRouters(observers);
+            restoreBackups(restored, backupIds);
+            network.advanceTime(20_000);
+        }
+
+        void reconnectObservers() {
+            network.removePartitions();
+            network.advanceTime(5000);
         }
 
         /** The backups have a later member, because founders without one would restore the roster from the volunteer. */

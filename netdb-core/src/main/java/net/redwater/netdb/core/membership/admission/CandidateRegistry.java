@@ -174,12 +174,13 @@ public final class CandidateRegistry {
         }
     }
 
-    /** A candidate that has missed its activation must sign a new one, because routers need notice of it (R8). */
+    /** A candidate that has missed its listing must sign a new activation time, because routers need notice of it (R8, R15). */
     private boolean isListable(Candidate candidate, Roster roster, long slotMillis) {
         Member member = candidate.getMember();
         return !candidate.listed
                 && member.activationMillis() - SlotSchedule.LISTING_LEAD_MILLIS <= slotMillis
-                && (slotMillis <= member.activationMillis() || member.hasSameTimes(roster.findMember(member.getKey())));
+                && (slotMillis <= member.activationMillis() - SlotSchedule.MIN_LISTING_LEAD_MILLIS
+                        || member.hasSameTimes(roster.findMember(member.getKey())));
     }
 
     private boolean isAbandoned(Candidate candidate) {

@@ -22,6 +22,10 @@ public final class Enrollment {
     /** 30 to 80 s of announcements, in which gossip takes an admitted one to every floodfill. */
     private static final int MAX_UNADMITTED_PROBE_COUNT = 8;
 
+    /** A poll that begins this long before the activation, or later, follows every floodfill's last slot for the listing. */
+    private static final long MISSED_LISTING_LEAD_MILLIS =
+            SlotSchedule.MIN_LISTING_LEAD_MILLIS - SlotSchedule.SLOT_MILLIS / 2;
+
     private record StoredEntry(boolean optedOut, Member member) {
         static StoredEntry decode(byte[] bytes) {
             ByteReader reader = new ByteReader(bytes);
@@ -177,10 +181,12 @@ public final class Enrollment {
                 && !requestedEndpoint.equals(listed.getContact().endpoint());
     }
 
-    /** Postpones the activation if it has passed, or if too little time is left for everyone to learn of it (R8). */
+    /** Postpones the activation if a poll has shown that its listing was missed, or if too little time is left for everyone to learn of it (R8). */
     private Member scheduleActivation(Member member) {
         long nowMillis = context.getSlotClockMillis();
-        long noticeMillis = announcer != null && announcer.isAdmitted() ? 0 : SlotSchedule.LISTING_LEAD_MILLIS;
+        long noticeMillis = announcer != null && announcer.isAdmitted()
+                ? Math.max(0, MISSED_LISTING_LEAD_MILLIS - local.getAgeMillis())
+                : SlotSchedule.LISTING_LEAD_MILLIS;
         return member.activationMillis() > nowMillis + noticeMillis
                 ? member
                 : new Member(member.floodfill(), SlotSchedule.getEarliestActivationMillis(nowMillis));

@@ -10,6 +10,12 @@ public final class SlotSchedule {
     /** How long before its activation a floodfill is listed: a poll interval, and 30 s for clocks that are fast (R8). */
     public static final long LISTING_LEAD_MILLIS = 60_000;
 
+    /**
+     * The least time from a listing to its activation, which allows for an announcement that arrives a slot late. A split that hides
+     * the listing from one side must be detected before the activation (R15).
+     */
+    public static final long MIN_LISTING_LEAD_MILLIS = LISTING_LEAD_MILLIS - SLOT_MILLIS;
+
     /** How long after its first unanswered probe a floodfill is removed at the earliest. */
     public static final long REMOVAL_DELAY_MILLIS = 60_000;
 
