@@ -12,6 +12,7 @@ split. Here the volunteers were established before the second split was detected
 later one once a poll that began after both slots lacks it.
 
 **Tests.** `AdmissionAfterSplitTest.briefReconnectionAtTheActivationTimeGivesNoWrongAnswer` got `NOT_FOUND` for 8 of 16 saves without the fix. `volunteersThatMissTheirListingAreEstablishedSoonAfterTheSplit` bounds the delay.
+On router processes with the fix, the larger side removed no one. 14 of 32 publishes were saved, and their lookups on the smaller side were all `UNAVAILABLE`.
 
 **Cost.** By the slots, a volunteer is established 50 to 95 s after a split ends, instead of 0 to 85 s. During a split it announces itself every 40 s instead of 80. If the floodfills disagree on a listing, as in bug 461, a volunteer can
 postpone an activation that would have prevailed. In 2 of that bug's 3 scenarios it did, by 20 and by 40 s. Formats are unchanged, and so are the messages of a listing that is on time.
