@@ -346,6 +346,8 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 340: after a restart of the network with one floodfill down, first publishes fail on slow paths](bug-340-provisional-answers-fail-publishes.md)
 - [Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel](bug-341-first-tunnel-skips-the-holder.md)
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
+- [Bug 420: a declared recovery left the network unavailable for a retention](bug-420-recovery-leaves-network-unavailable.md)
+- [Bug 440: answers are stale once restored floodfills have removed the last holders (open)](bug-440-stale-after-removal-of-holders.md)
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](bug-410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](bug-411-duration-by-the-system-clock.md)
 - [Bug 415: errors for UTF-16 key files and invisible characters did not name the cause](bug-415-key-file-encoding.md)

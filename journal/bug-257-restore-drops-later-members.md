@@ -24,6 +24,8 @@ Networks with a false `NOT_FOUND`, of 16 simulated ones with 14 restored floodfi
 | Are down for 20 s | 0; 0 | 0; 0 |
 | Are cut off from the later member for 8 s; lookups from 5 s after that | 0; 0 | 0; 0 |
 
+On router processes, with 6 restored floodfills and one later member, 72 of 80 lookups were `NOT_FOUND` before, and all 80 `UNAVAILABLE` after, in one run each.
+
 A restart costs one request from each peer that probes the floodfill before that has asked it for its token. A peer that begins to refuse costs one request to every other. No format changes.
 
 **What stays open.**

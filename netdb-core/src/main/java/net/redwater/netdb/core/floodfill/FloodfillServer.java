@@ -176,7 +176,7 @@ public final class FloodfillServer implements RequestHandler {
                 diskVerifier,
                 !state.gaps.isEmpty());
         ReadinessTracker readinessTracker = new ReadinessTracker(
-                environment, network.parameters(), membership, placement, state, diskVerifier, reconciler, migration);
+                environment, network, membership, placement, state, diskVerifier, reconciler, migration);
         CounterAnnouncer announcer = new CounterAnnouncer(
                 environment, directChannel, membership, placement, state, diskVerifier, loadControl::getBytesPerSecond);
         readinessTracker.verifyDisk(announcer);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownCoverage lets this floodfill count in the groups in which it is ready, such as those before a table change
  */
-record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCoverage, boolean isNetworkRestart) {
+record GapEvaluator(
+        AntiEntropy antiEntropy,
+        long ownPosition,
+        Coverage ownCoverage,
+        boolean isNetworkRestart,
+        RecoveryCatchUp recovery) {
     /** How long a gap stays open for current members beyond a read quorum. Liars in that quorum may have hidden a version. */
     static final long SLOW_PEER_TIMEOUT_MILLIS = 2000;
 
@@ -30,7 +36,9 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
         }
         boolean isWaiting = nowMillis < gap.startMillis() + SLOW_PEER_TIMEOUT_MILLIS
                 && findUnheardPositions(gap, region).stream().anyMatch(gap::isCurrentMember);
-        return !isWaiting && CatchUpRules.isGapClosed(gap.sources(), new ReportEvidence(this, gap, region));
+        return !isWaiting
+                && (CatchUpRules.isGapClosed(gap.sources(), new ReportEvidence(this, gap, region))
+                        || hasCopiedSurvivors(gap, region));
     }
 
     /** Returns whether ready replicas make a read for {@code gap}, so that no restarted disk has to be trusted. */
@@ -61,7 +69,10 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
 
     /** Returns the floodfills with which another session may help to close {@code gap}. */
     List<Long> findNeededPositions(Gap gap) {
-        return gap.getAllPositions().stream()
+        Stream<Long> uncopiedSurvivorPositions = recovery.getSurvivorPositions(gap).stream()
+                .filter(position -> findCoverage(gap, gap.region(), position) == null);
+        return Stream.concat(gap.getAllPositions().stream(), uncopiedSurvivorPositions)
+                .distinct()
                 .filter(position -> findCoverage(gap, gap.region(), position) == null
                         || !gap.sources().stream()
                                 .allMatch(groups -> isCounted(gap, gap.region(), groups, position, false)))
@@ -84,6 +95,22 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
                 .filter(Objects::nonNull)
                 .flatMap(coverage -> coverage.getAwaitedPositions(gap.region()).stream())
                 .toList();
+    }
+
+    private boolean hasCopiedSurvivors(Gap gap, KeyRegion region) {
+        List<Long> positions = recovery.getSurvivorPositions(gap);
+        return !positions.isEmpty()
+                && positions.stream().allMatch(position -> findCoverage(gap, region, position) != null)
+                && hasCopiedCurrentMembers(gap, region);
+    }
+
+    /** A current member that does not know its groups yet cannot tell whom it has to wait for. */
+    private boolean hasCopiedCurrentMembers(Gap gap, KeyRegion region) {
+        ReplicaGroups groups = gap.getCurrentGroups();
+        return Gap.getPositions(groups).stream().allMatch(position -> {
+            Coverage coverage = findCoverage(gap, region, position);
+            return coverage != null && coverage.knowsGroups(position, region, groups);
+        });
     }
 
     private boolean isCounted(Gap gap, KeyRegion region, ReplicaGroups groups, long position, boolean trustsKeptDisk) {
@@ -112,20 +139,13 @@ record GapEvaluator(AntiEntropy antiEntropy, long ownPosition, Coverage ownCover
             return evaluator.isCounted(gap, region, groups, member.getPosition(), true);
         }
 
-        /**
-         * A current member that does not know its groups yet cannot tell whom it has to wait for. A restart's gap needs no source where
-         * the gap of a lost disk stays open.
-         */
+        /** A restart's gap needs no source where the gap of a lost disk stays open. */
         @Override
         public boolean hasCopiedAll() {
-            ReplicaGroups groups = gap.getCurrentGroups();
             Map<Long, Coverage> coverages = findRequiredCoverages();
             return coverages != null
                     && ((gap.isRestart() && !evaluator.ownCoverage.hasKeptRecords(region)) || hasSource(coverages))
-                    && groups.getMembers().stream().map(Contact::getPosition).allMatch(position -> {
-                        Coverage coverage = evaluator.findCoverage(gap, region, position);
-                        return coverage != null && coverage.knowsGroups(position, region, groups);
-                    });
+                    && evaluator.hasCopiedCurrentMembers(gap, region);
         }
 
         @Override

@@ -10,12 +10,12 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
-import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.KeyRegion;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -43,6 +43,7 @@ final class ReadinessTracker {
     private final ReplicaState state;
     private final DiskVerifier diskVerifier;
     private final RecordMigration migration;
+    private final RecoveryCatchUp recovery;
 
     /** Initially the start of this process, because the previous one may have served a catch-up. */
     private long servedCatchUpMillis;
@@ -95,7 +96,7 @@ final class ReadinessTracker {
 
     ReadinessTracker(
             Environment environment,
-            NetworkParameters parameters,
+            NetworkDefinition network,
             MembershipView membership,
             Placement placement,
             ReplicaState state,
@@ -108,12 +109,17 @@ final class ReadinessTracker {
         this.placement = placement;
         this.state = state;
         this.diskVerifier = diskVerifier;
+        recovery = new RecoveryCatchUp(environment, network);
         antiEntropy = new AntiEntropy(environment, reconciler, () -> !state.gaps.isEmpty(), this::handleProgress);
         ProofSender proofSender = new ProofSender(environment.clock(), diskVerifier, reconciler, antiEntropy);
         reconciler.setReplyListener(proofSender::handleReply);
         membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
         catchUp = new CatchUp(
-                environment.clock(), state::getSuspendedMillis, parameters, antiEntropy, this::createEvaluator);
+                environment.clock(),
+                state::getSuspendedMillis,
+                network.parameters(),
+                antiEntropy,
+                this::createEvaluator);
         catchUpCounter = environment
                 .metrics()
                 .getCounter(
@@ -262,6 +268,8 @@ final class ReadinessTracker {
             } else if (isStart && !state.isFirstStart()) {
                 keptRanges = state.formerRanges;
                 openDiskGaps(diskTables, true);
+                recovery.startCatchUp(getMinGapStartMillis());
+                updatePeers(mergeRanges(state.ranges));
             }
             evaluateProgress();
         } else if (plannedTables.isEmpty()) {
@@ -388,6 +396,7 @@ final class ReadinessTracker {
                     && (openGaps.size() < state.gaps.size() || openGaps.stream().noneMatch(Gap::isRestart))) {
                 state.startWriting();
             }
+            recovery.finishIfComplete(openGaps);
             if (openGaps.equals(state.gaps)) {
                 updateCoverage();
             } else {
@@ -416,6 +425,7 @@ final class ReadinessTracker {
 
     private void handleLoss(List<FloodfillTable> tables) {
         lossHandled = true;
+        recovery.finishCatchUp();
         firstStartUnverified = false;
         state.formerRanges = List.of();
         keptRanges = List.of();
@@ -464,7 +474,7 @@ final class ReadinessTracker {
         for (Gap gap : state.gaps) {
             gap.getMembers().forEach(member -> contacts.putIfAbsent(member.getPosition(), member));
             // Peers name awaited floodfills only by position, so that none can direct traffic to an address (R14).
-            gap.awaitedPositions()
+            Stream.concat(gap.awaitedPositions().stream(), recovery.getSurvivorPositions(gap).stream())
                     .forEach(position -> contacts.computeIfAbsent(position, placement::findFormerReplica));
         }
         unresolvedPositions = state.gaps.stream()
@@ -500,7 +510,7 @@ final class ReadinessTracker {
     private GapEvaluator createEvaluator() {
         boolean isNetworkRestart = CatchUpRules.isNetworkRestart(
                 antiEntropy.getPeerPositions().size(), countPeers(diskVerifier::hasRestartedTogether));
-        return new GapEvaluator(antiEntropy, placement.getPosition(), getCoverage(), isNetworkRestart);
+        return new GapEvaluator(antiEntropy, placement.getPosition(), getCoverage(), isNetworkRestart, recovery);
     }
 
     private int countPeers(Predicate<Long> filter) {

@@ -22,6 +22,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,18 @@ class ProvisionalAnswerTest {
                 restored.assertNoStaleAnswer(reader, "lookup after the single restarts");
             }
         }
+    }
+
+    @Test
+    @KnownIssue(bug = "440", failure = "lookup after the removal of the holder")
+    void removalOfTheLastHolderGivesNoStaleAnswer() {
+        RestoredNetwork restored = restoreAllButOneFloodfill();
+        SimulatedRouter reader = restored.getReaders().get(0);
+        restored.network.runUntil(
+                () -> reader.getNode().getMembership().getTable().size() < FLOODFILL_COUNT, 180_000);
+        restored.network.advanceTime(10_000);
+
+        restored.assertNoStaleAnswer(reader, "lookup after the removal of the holder");
     }
 
     /** The first floodfill is the only holder of each service's second version, and has no link to the other floodfills. */
