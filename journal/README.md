@@ -346,6 +346,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 340: after a restart of the network with one floodfill down, first publishes fail on slow paths](bug-340-provisional-answers-fail-publishes.md)
 - [Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel](bug-341-first-tunnel-skips-the-holder.md)
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
+- [Bug 400: an expired, unsaved delegated version erased the master key's confirmed save (partly fixed)](bug-400-unsaved-version-erases-master-save.md)
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](bug-410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](bug-411-duration-by-the-system-clock.md)
 - [Bug 412: a publication that waited at the limit on services undid the removal by an ended registration](bug-412-waiting-publication-undoes-ended-removal.md)

@@ -345,7 +345,13 @@ final class LookupOperation implements AttemptScheduler.Operation {
         SignedRecord record = tally.hasLiveRecord() || (confirmed && tally.getNewestRecord() != null)
                 ? context.retainedRecords().findRecord(target.getKey(), stamp)
                 : null;
-        return record == null || versionSlot.isRetired(record) ? null : record;
+        if (record == null || versionSlot.isRetired(record)) {
+            return null;
+        }
+        // The copy may be of an unsaved version, and the live record saved since.
+        boolean isExpired =
+                record.getHeader().isExpired(context.environment().clock().getWallTimeMillis());
+        return isExpired && tally.hasLiveRecord() ? null : record;
     }
 
     private OperationResult createResult(SignedRecord record, boolean confirmed) {

@@ -33,6 +33,9 @@ final class RecordSigner {
     /** Far below {@link #READER_CHANGE_STEP}, so that no renewal passes a change of readers. */
     private static final int TIE_SKIP_BOUND = 8;
 
+    /** What a master key skips after the expiry of a delegation: as many versions as 248 unsaved changes of readers take. */
+    private static final int EXPIRED_DELEGATION_STEP = 1 << 14;
+
     private final Environment environment;
     private final NetworkParameters parameters;
     private final Identity owner;
@@ -69,7 +72,9 @@ final class RecordSigner {
     /** The lifetime of that record, which exceeds the network's after that has been shortened. */
     private long observedLifetimeMillis;
 
-    /** The delegation that has signed that record. */
+    private long observedVersion;
+
+    /** The delegation that has signed that record, if this is the master key. */
     private @Nullable Delegation observedDelegation;
 
     RecordSigner(Environment environment, NetworkParameters parameters, Identity owner, VersionMemory versionMemory) {
@@ -106,7 +111,8 @@ final class RecordSigner {
         if (record.getHeader().version() >= knownVersion) {
             observedExpiryMillis = record.getHeader().expiresAtMillis();
             observedLifetimeMillis = record.getHeader().getLifetimeMillis();
-            observedDelegation = delegation;
+            observedVersion = record.getHeader().version();
+            observedDelegation = owner.delegation() == null ? delegation : null;
         }
         knownVersion = Math.max(knownVersion, record.getHeader().version());
         conditionalBaseVersion = record.getHeader().version();
@@ -154,7 +160,21 @@ final class RecordSigner {
                 body,
                 changesReaders
                         ? computeReaderChangeVersion(nowMillis)
-                        : Math.max(getPreviousVersion() + 1, getClockVersion(nowMillis)));
+                        : Math.max(getPreviousVersion() + 1, computeRenewalVersion(nowMillis)));
+    }
+
+    /**
+     * A master key must exceed the unsaved versions of the observed delegation, which would replace its record and expire sooner. It
+     * stays below that delegation's changes of readers for as long as its lookup may have missed the save of one.
+     */
+    private long computeRenewalVersion(long nowMillis) {
+        if (observedDelegation == null) {
+            return getClockVersion(nowMillis);
+        }
+        boolean hasExpired =
+                nowMillis - AttemptScheduler.OPERATION_TIMEOUT_MILLIS >= observedDelegation.getExpiresAtMillis();
+        return Math.max(observedVersion, observedDelegation.getClockVersion(nowMillis))
+                + (hasExpired ? EXPIRED_DELEGATION_STEP : MAX_CONDITIONAL_VERSION_COUNT);
     }
 
     /** Signs a change of readers with the version of its tie-breaker, for a call that has no time to store both. */
@@ -181,11 +201,15 @@ final class RecordSigner {
             startMillis += Math.floorMod(observedExpiryMillis - startMillis, parameters.serviceLifetimeMillis());
         }
         long marginEndMillis = startMillis + getMarginMillis();
-        // A master key continues in the range of the observed delegation, where the versions follow that delegation's
-        // clock.
-        long marginVersion = owner.delegation() == null && observedDelegation != null
-                ? observedDelegation.getClockVersion(marginEndMillis)
-                : getClockVersion(marginEndMillis, true);
+        long marginVersion = getClockVersion(marginEndMillis, true);
+        if (observedDelegation != null) {
+            // The versions follow that delegation's clock. A concurrent renewal on a faster clock may take it for
+            // expired.
+            marginVersion = observedDelegation.getClockVersion(marginEndMillis);
+            if (signingTimeMillis + parameters.maxClockSkewMillis() >= observedDelegation.getExpiresAtMillis()) {
+                marginVersion = Math.max(observedVersion, marginVersion) + EXPIRED_DELEGATION_STEP;
+            }
+        }
         return Math.max(getPreviousVersion(), marginVersion) + 2 * READER_CHANGE_STEP;
     }
 

@@ -1,0 +1,129 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.TestRecords;
+import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A master key publishes near the expiry of its delegation, while 2 unreachable replicas hold an unsaved version of that delegation. */
+class ExpiredUnsavedVersionTest extends HostingTestBase {
+    private static final String MASTER_RECORD = "tunnel after the unsaved version's holders have returned";
+    private static final long VALIDITY_MILLIS = 30_000;
+    private static final long SKEW_MILLIS = TestRecords.PARAMETERS.maxClockSkewMillis();
+    private static final long MASTER_TUNNEL_ID = 4;
+
+    private final List<DirectoryFixture.Router> holders = fixture.getClosest().subList(0, 2);
+    private final List<DirectoryFixture.Router> otherReplicas =
+            fixture.getClosest().subList(2, 8);
+
+    @Test
+    void saveWithinTheSkewOfTheExpiryIsFound() {
+        assertMasterRecordIsFound(1000, TestRecords.createBody(3));
+    }
+
+    @Test
+    void saveAfterTheSkewOfTheExpiryIsFound() {
+        assertMasterRecordIsFound(SKEW_MILLIS + 5000, TestRecords.createBody(3));
+    }
+
+    @Test
+    void saveBeforeTheExpiryIsFound() {
+        assertMasterRecordIsFound(-10_000, TestRecords.createBody(3));
+    }
+
+    @Test
+    void saveIsFoundAfterAnUnsavedChangeOfReaders() {
+        assertMasterRecordIsFound(15_000, createRestrictedBody(3, 0));
+    }
+
+    @Test
+    void publishOfTheMasterKeyRetiresNoValidDelegation() {
+        Host delegatedHost = new Host(fixture.records.delegate(fixture.getWallMillis(), VALIDITY_MILLIS));
+        Host masterHost = new Host(master);
+        for (int round = 0; round < 10; round++) {
+            assertSaved(delegatedHost.publishOnce(createRestrictedBody(2, 0, 1), ReaderPolicy.WIDEN));
+            assertSaved(masterHost.publishOnce(createRestrictedBody(MASTER_TUNNEL_ID, 0)));
+        }
+    }
+
+    @Test
+    void expiredCopyOfAReaderDoesNotDenyALiveRecord() {
+        long expiryMillis = fixture.getWallMillis() + VALIDITY_MILLIS;
+        storeUnsavedVersionAboveMasterRecord();
+        DirectoryClient reader = fixture.clientRouter.factory.createClient("earlier reader", fixture.clientRouter);
+        dropRequests(otherReplicas.subList(0, 2), RequestType.LOOKUP);
+        assertThat(lookupService(reader)).isInstanceOf(OperationResult.Found.class);
+        saveMasterRecordWithoutHolders(expiryMillis + 1000);
+
+        assertThat(lookupService(reader)).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    @Test
+    @KnownIssue(bug = "400", failure = MASTER_RECORD)
+    void saveIsFoundIfItsPredecessorIsTheMasterKeysToo() {
+        long expiryMillis = fixture.getWallMillis() + VALIDITY_MILLIS;
+        storeUnsavedVersionAboveMasterRecord();
+        saveMasterRecordWithoutHolders(expiryMillis + 1000);
+
+        assertMasterRecordOutlastsTheHoldersReturn();
+    }
+
+    /** The master key publishes {@code delayMillis} after the expiry of the delegation. */
+    private void assertMasterRecordIsFound(long delayMillis, ServiceRecord unsavedRecord) {
+        long expiryMillis = fixture.getWallMillis() + VALIDITY_MILLIS;
+        Host delegatedHost = new Host(fixture.records.delegate(fixture.getWallMillis(), VALIDITY_MILLIS));
+        assertSaved(delegatedHost.publishOnce(TestRecords.createBody(2)));
+        fixture.advanceTime(2000);
+        storeOnHoldersOnly(delegatedHost, unsavedRecord);
+        saveMasterRecordWithoutHolders(expiryMillis + delayMillis);
+
+        assertMasterRecordOutlastsTheHoldersReturn();
+    }
+
+    private OperationResult lookupService(DirectoryClient reader) {
+        return fixture.awaitResult(callback -> reader.lookup(master.address(), callback));
+    }
+
+    /** The newest saved record then names no delegation whose clock the master key could follow. */
+    private void storeUnsavedVersionAboveMasterRecord() {
+        Host delegatedHost = new Host(fixture.records.delegate(fixture.getWallMillis(), VALIDITY_MILLIS));
+        assertSaved(delegatedHost.publishOnce(TestRecords.createBody(1)));
+        assertSaved(new Host(master).publishOnce(TestRecords.createBody(2)));
+        fixture.advanceTime(5000);
+        storeOnHoldersOnly(delegatedHost, TestRecords.createBody(3));
+    }
+
+    private void storeOnHoldersOnly(Host host, ServiceRecord record) {
+        dropRequests(holders, RequestType.RECONCILE);
+        dropRequests(otherReplicas, RequestType.STORE, RequestType.FLOOD);
+        assertThat(host.publishOnce(record)).isInstanceOf(OperationResult.Unavailable.class);
+    }
+
+    private void saveMasterRecordWithoutHolders(long wallTimeMillis) {
+        otherReplicas.forEach(replica -> replica.handlerOverrides.clear());
+        dropRequests(holders, RequestType.LOOKUP, RequestType.STORE, RequestType.FLOOD);
+        fixture.advanceTime(wallTimeMillis - fixture.getWallMillis());
+        assertSaved(new Host(master).publishOnce(TestRecords.createBody(MASTER_TUNNEL_ID)));
+        assertThat(findTunnelId()).isEqualTo(MASTER_TUNNEL_ID);
+    }
+
+    private void assertMasterRecordOutlastsTheHoldersReturn() {
+        holders.forEach(holder -> holder.handlerOverrides.clear());
+        fixture.advanceTime(90_000);
+
+        assertThat(findTunnelId()).as(MASTER_RECORD).isEqualTo(MASTER_TUNNEL_ID);
+    }
+
+    private static void dropRequests(List<DirectoryFixture.Router> replicas, RequestType... types) {
+        for (RequestType type : types) {
+            replicas.forEach(replica -> replica.handlerOverrides.put(type, request -> {}));
+        }
+    }
+}
