@@ -48,6 +48,16 @@ class ConcurrentCallsTest extends HostingTestBase {
     }
 
     @Test
+    void masterKeysSavedWithdrawalIsNotSignedAgainAboveALaterOne() {
+        // The withdrawal of a public record needs no tie-breaker.
+        assertSaved(host.publishOnce(createBody(1)));
+        fixture.advanceTime(LIFETIME_MILLIS + 10_000);
+
+        long startMillis = fixture.getWallMillis();
+        assertFirstSignaturesSaved(callFromThreeHosts(master, Publisher::withdraw), startMillis);
+    }
+
+    @Test
     void savedWithdrawalIsNotSignedAgainAboveALaterOne() {
         // A master key's withdrawal of a private record would also sign a tie-breaker.
         ServiceIdentity key = delegateKey();
