@@ -11,4 +11,4 @@ read the record, in 2 of 2 rounds. Without the restart, or with `service registe
 
 **Test.** `PublishRequestsTest.reconnectionDoesNotRenewThePermissionToWiden`.
 
-**Cost.** If the connection ends before the widening is saved, the command exits with `REJECTED`, and must be repeated.
+**Cost.** If the connection ends or is refused with `BUSY` before the widening is saved, the command exits with `REJECTED`, and must be repeated.

@@ -58,7 +58,23 @@ class ProvisionalAnswerTest {
         RestoredNetwork restored = restoreAllButOneFloodfill();
 
         // The lookups of 3 readers end before the other floodfills remove the holder.
-        for (SimulatedRouter reader : restored.getReaders().subList(0, 3)) {
+        assertFirstTunnelsSuffice(restored, restored.getReaders().subList(0, 3));
+    }
+
+    @Test
+    @KnownIssue(bug = "470", failure = "lookup with one last relay that reaches the holder")
+    void readerOnSlowLinksAsksTheLastHolderThroughEveryTunnel() {
+        RestoredNetwork restored = restoreAllButOneFloodfill(startNetwork(400, 400));
+
+        // One lookup each by 4 readers ends before the other floodfills remove the holder.
+        assertFirstTunnelsSuffice(
+                new RestoredNetwork(restored.network, restored.services.subList(0, 1), restored.secondBody),
+                restored.getReaders().subList(0, 4));
+    }
+
+    /** Leaves only the last relay of each reader's first tunnel with a link to the holder, if that tunnel may ask it. */
+    private void assertFirstTunnelsSuffice(RestoredNetwork restored, List<SimulatedRouter> readers) {
+        for (SimulatedRouter reader : readers) {
             RecordKey lastRelayKey = getLastRelayKeys(reader).get(0);
             List<SimulatedRouter> otherLastRelays = restored.network.getRouters().stream()
                     .filter(router -> getLastRelayKeys(reader)
@@ -112,9 +128,12 @@ class ProvisionalAnswerTest {
         restored.assertNoStaleAnswer(reader, "lookup after the removal of the holder");
     }
 
-    /** The first floodfill is the only holder of each service's second version, and has no link to the other floodfills. */
     private RestoredNetwork restoreAllButOneFloodfill() {
-        SimulatedNetwork network = startNetwork(2, 4);
+        return restoreAllButOneFloodfill(startNetwork(2, 4));
+    }
+
+    /** The first floodfill is the only holder of each service's second version, and has no link to the other floodfills. */
+    private RestoredNetwork restoreAllButOneFloodfill(SimulatedNetwork network) {
         SimulatedRouter host = network.getRouter(HOST_INDEX);
         List<SimulatedRouter> replicas = network.getRouters().subList(1, FLOODFILL_COUNT);
         List<ServiceIdentity> services =
