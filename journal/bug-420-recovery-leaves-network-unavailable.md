@@ -15,4 +15,6 @@ The recovery may stay in the network file, so `RecoveryCatchUp` applies it once,
 
 **Tests.** `RecoveryOutageTest`. Its other two tests check that a missing survivor, and a later loss, still give `UNAVAILABLE`.
 
+In one run of the tester's script on router processes, all 16 services were found and all survivors healthy after 15 s. Publishes were saved after 90 s; the tester's controls took 67 and 92 s.
+
 **Cost.** Each survivor runs a session with every other, and `state.db` has a new row. One listed survivor that stays away leaves the wait of a retention.
