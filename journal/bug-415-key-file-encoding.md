@@ -7,6 +7,7 @@
 **Cause.** The files were decoded as UTF-8 without a check, and a key's length was checked before its characters.
 
 **Fix.** `KeyFileText` refuses a file with zero bytes, and `KeyText` names the code point of a character beyond ASCII. Strict UTF-8 was not chosen, because it would refuse lists whose comments are in Latin-1.
+A second tester found that service and router keys had been missed. A no-break space around one of those now counts as a space.
 
 **Test.** `KeyFileEncodingTest`.
 

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import net.redwater.netdb.core.record.ClientPublicKey;
+import net.redwater.netdb.core.record.ServiceAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,15 @@ final class KeyFileEncodingTest {
 
         assertThatThrownBy(() -> ClientKeyFile.readPublicKeys(clients))
                 .hasMessageContainingAll("clients.txt:1", "U+00A0");
+    }
+
+    @Test
+    void serviceKeyMayHaveNoBreakSpacesAroundIt() throws IOException {
+        Path file = directory.resolve("service.key");
+        ServiceAddress address = ServiceKeyFile.create(file).address();
+        Files.writeString(file, "\u00a0" + Files.readString(file).strip() + "\u00a0\n");
+
+        assertThat(ServiceKeyFile.read(file).address()).isEqualTo(address);
     }
 
     @Test
