@@ -551,3 +551,15 @@ A model that wrote none of them read these at `61c2c3a4`, and ran the tests that
 | A volunteer that answers counts against the third from its latest admission. | Before that it may be in no table. |
 
 Seed 1000191, which had caused the widening, still passes. The model that narrowed the estimate also wrote these tests.
+
+## A second reading of the edits since `61c2c3a4`
+
+Three models that wrote none of these changes read them.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `ConcurrentCallsTest.savedWithdrawalIsNotSignedAgainAboveALaterOne` uses a delegated key (bug 322) | **Weaker**, and restored | A defect in which only the master key never yields passed it. `masterKeysSavedWithdrawalIsNotSignedAgainAboveALaterOne` has the master key and a public record, with which a reader caught that defect. |
+| `ContendedWithdrawalTest`, `LateRollbackProofTest`, `ProvisionalAnswerTest`, `SlowRemovalTest` | Stricter | Expected failures became ordinary tests. The new delegated cases of the first skip their main assertion if the removal is not saved. |
+| `PartialRemovalTest`'s first case asks whether a floodfill serves, not whether it may answer | Formally weaker | It exempts a replica that lacks its own entry. The former assertion passes too. |
+| `SentAttemptsTest`, `RosterBackupTest`, `LookupBurstTest`, `SmallestNetworkTest`, `DisconnectedLastRelayTest` and the other membership tests | As strict | Only helpers and arguments changed. |
+| `RemovalEstimator`, narrowed | Narrower, with **one wider effect** | A volunteer that missed its listing no longer counts toward a silent half either, so more removals count as possible, which some excuses use. In the reader's example 3 of 8 are silent, so the removal is possible. |
