@@ -343,6 +343,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE` (partly fixed)](bug-323-slow-path-fails-removal.md)
 - [Bug 324: a publication that waited at the limit on services undid a later removal on its own router](bug-324-waiting-publication-undoes-local-removal.md)
 - [Bug 330: floodfills that alone completed a removal serve after their own removal](bug-330-partial-removal-keeps-minority-serving.md)
+- [Bug 490: the fix of bug 330 holds a removal for good in a table of 4](bug-490-held-removal-in-small-tables.md)
 - [Bug 430: members that missed a removal get their third from the removed ones (partly fixed)](bug-430-third-from-two-removals.md)
 - [Bug 340: after a restart of the network with one floodfill down, first publishes fail on slow paths](bug-340-provisional-answers-fail-publishes.md)
 - [Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel](bug-341-first-tunnel-skips-the-holder.md)

@@ -43,6 +43,8 @@ On real processes, with the lost links of step 2, the 9 removed the 4 about 70 s
 
 **Cost.** A byte in the row of a prepared removal, and a row per withdrawn one; no message changes. While such a member is back, a removal takes a second count. Floodfills that are a third only of the reduced table
 are removed after the loss timeout, and the returned member does not serve until then. If they are half of it, the operators must declare a recovery.
+[Bug 490](bug-490-held-removal-in-small-tables.md) exempted floodfills that are too few to serve.
 
 **Not covered.** With a floodfill that reaches both sides, the returned member can still count two thirds, and removes the minority from its own table until two polls undo that.
+`PartialRemovalTest.returnedMemberDoesNotRemoveAMinorityThatIsAThirdWithABridge` is expected to fail. No fix was attempted.
 The counts keep opted-out members, so by reading a bridge also defeats the rule after a partial removal of those.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,25 +80,23 @@ class PartialRemovalTest {
     /** The bridge reaches both sides and confirms nothing, so over two thirds of each table are reachable from the majority. */
     @Test
     void floodfillsWithAPendingRemovalDoNotRemoveAMinorityThatIsAThirdWithABridge() {
-        MembershipCluster cluster = removeOnMinority(1, MINORITY_SIZE, false);
+        MembershipCluster cluster = restartWithBridge();
         MembershipRouter bridge = cluster.getRouter(TABLE_SIZE - MINORITY_SIZE);
         List<MembershipRouter> minority = getMinority(cluster, MINORITY_SIZE - 1);
-        List<MembershipRouter> majority = cluster.getRouters(0, TABLE_SIZE - MINORITY_SIZE);
-        Set<Endpoint> minorityEndpoints = MembershipCluster.getEndpoints(minority);
-        Set<Endpoint> majorityEndpoints = MembershipCluster.getEndpoints(majority);
-        cluster.getNetwork()
-                .setFilter(datagram -> !(minorityEndpoints.contains(datagram.source())
-                                && majorityEndpoints.contains(datagram.destination()))
-                        && !(majorityEndpoints.contains(datagram.source())
-                                && minorityEndpoints.contains(datagram.destination())));
-
-        majority.forEach(MembershipRouter::restart);
 
         cluster.assertThroughout(
                 150_000,
                 router -> assertThat(minority)
                         .allMatch(member -> router == cluster.getRouter(0) || router.findEntry(member) != null));
         assertThat(bridge.isServing()).isTrue();
+    }
+
+    @Test
+    @KnownIssue(bug = "330", failure = "write tables that list a serving floodfill")
+    void returnedMemberDoesNotRemoveAMinorityThatIsAThirdWithABridge() {
+        MembershipCluster cluster = restartWithBridge();
+
+        cluster.assertServingFloodfillsAreListed(300_000, getMinority(cluster, MINORITY_SIZE - 1));
     }
 
     @Test
@@ -109,6 +108,36 @@ class PartialRemovalTest {
 
         cluster.waitForAgreement(TABLE_SIZE - MINORITY_SIZE, LOSS_TIMEOUT_MILLIS + 60_000);
         cluster.waitUntilAll(MembershipRouter::isServing, 30_000);
+    }
+
+    /** The minority is a third of the reduced table, but is one member, or two that make no read. */
+    @ParameterizedTest
+    @CsvSource({"4, 1, 1", "7, 1, 2", "7, 2, 2", "8, 2, 2"})
+    void minorityThatCannotServeIsRemovedWithoutTheLossTimeout(int tableSize, int departedCount, int minoritySize) {
+        MembershipCluster cluster = removeOnMinority(tableSize, departedCount, minoritySize, false);
+        List<MembershipRouter> minority = cluster.getRouters(tableSize - minoritySize, tableSize);
+
+        cluster.partition(minority);
+        cluster.getRouters(0, departedCount).forEach(MembershipRouter::restart);
+
+        cluster.assertServingFloodfillsAreListed(130_000, minority);
+        assertThat(minority).noneMatch(MembershipRouter::isServing);
+        assertThat(cluster.getRouters(0, tableSize - minoritySize))
+                .as("serve in a table without the minority")
+                .allMatch(router -> router.isServing() && router.getFloodfills().size() == tableSize - minoritySize);
+    }
+
+    /** The minority is half of the reduced table, or a third with enough votes for its polls. */
+    @ParameterizedTest
+    @CsvSource({"5, 2", "7, 3", "10, 3"})
+    void minorityOfASmallTableIsNotRemovedWhileItServes(int tableSize, int minoritySize) {
+        MembershipCluster cluster = removeOnMinority(tableSize, 1, minoritySize, false);
+        List<MembershipRouter> minority = cluster.getRouters(tableSize - minoritySize, tableSize);
+
+        cluster.partition(minority);
+        cluster.getRouter(0).restart();
+
+        cluster.assertServingFloodfillsAreListed(LOSS_TIMEOUT_MILLIS + 200_000, minority);
     }
 
     @Test
@@ -152,22 +181,44 @@ class PartialRemovalTest {
         cluster.assertServingFloodfillsAreListed(300_000);
     }
 
-    /** Returns a cluster whose first {@code departedCount} routers only the last {@code minoritySize} have removed. */
+    /** Returns a cluster in which one of the minority that has removed router 0 is the only link between the sides. */
+    private static MembershipCluster restartWithBridge() {
+        MembershipCluster cluster = removeOnMinority(1, MINORITY_SIZE, false);
+        List<MembershipRouter> minority = getMinority(cluster, MINORITY_SIZE - 1);
+        List<MembershipRouter> majority = cluster.getRouters(0, TABLE_SIZE - MINORITY_SIZE);
+        Set<Endpoint> minorityEndpoints = MembershipCluster.getEndpoints(minority);
+        Set<Endpoint> majorityEndpoints = MembershipCluster.getEndpoints(majority);
+        cluster.getNetwork()
+                .setFilter(datagram -> !(minorityEndpoints.contains(datagram.source())
+                                && majorityEndpoints.contains(datagram.destination()))
+                        && !(majorityEndpoints.contains(datagram.source())
+                                && minorityEndpoints.contains(datagram.destination())));
+
+        majority.forEach(MembershipRouter::restart);
+        return cluster;
+    }
+
     private static MembershipCluster removeOnMinority(int departedCount, int minoritySize, boolean optedOut) {
-        MembershipCluster cluster = MembershipCluster.start(TABLE_SIZE, 0);
+        return removeOnMinority(TABLE_SIZE, departedCount, minoritySize, optedOut);
+    }
+
+    /** Returns a cluster whose first {@code departedCount} routers only the last {@code minoritySize} have removed. */
+    private static MembershipCluster removeOnMinority(
+            int tableSize, int departedCount, int minoritySize, boolean optedOut) {
+        MembershipCluster cluster = MembershipCluster.start(tableSize, 0);
         cluster.advanceTime(40_000);
-        List<MembershipRouter> minority = getMinority(cluster, minoritySize);
-        cluster.dropRequests(MembershipMessage.CHECK_REMOVAL, cluster.getRouters(0, TABLE_SIZE - minoritySize));
+        List<MembershipRouter> minority = cluster.getRouters(tableSize - minoritySize, tableSize);
+        cluster.dropRequests(MembershipMessage.CHECK_REMOVAL, cluster.getRouters(0, tableSize - minoritySize));
         cluster.getRouters(0, departedCount)
                 .forEach(optedOut ? router -> router.getMembership().optOut() : MembershipRouter::crash);
         cluster.waitUntil(
                 () -> minority.stream()
-                        .allMatch(router -> router.getFloodfills().size() == TABLE_SIZE - departedCount),
+                        .allMatch(router -> router.getFloodfills().size() == tableSize - departedCount),
                 105_000);
         // The minority's rosters become durable, and the other counts time out.
         cluster.advanceTime(3000);
         assertThat(findRemovers(cluster)).containsExactlyElementsOf(minority);
-        cluster.getRouters(0, TABLE_SIZE).forEach(MembershipRouter::restoreHandler);
+        cluster.getRouters(0, tableSize).forEach(MembershipRouter::restoreHandler);
         return cluster;
     }
 
@@ -177,7 +228,7 @@ class PartialRemovalTest {
 
     private static List<MembershipRouter> findRemovers(MembershipCluster cluster) {
         return cluster.getRunningRouters().stream()
-                .filter(router -> router.getFloodfills().size() < TABLE_SIZE)
+                .filter(router -> router.findEntry(cluster.getRouter(0)) == null)
                 .toList();
     }
 }

@@ -76,7 +76,13 @@ final class LossAgreement {
                 table,
                 tableReducer.apply(table),
                 (countedTable, callback) -> new QuorumProbe(
-                                context, countedTable, question, TableReachability::reachesMajority, callback)
+                                context,
+                                countedTable,
+                                question,
+                                countedTable.size() == table.size()
+                                        ? TableReachability::reachesMajority
+                                        : TableReachability::stopsSilentMembersAfterLoss,
+                                callback)
                         .skipMembers(isSilent),
                 agreed -> {
                     agreedMembers = agreed.get(0) ? Set.copyOf(lostMembers) : Set.of();

@@ -31,7 +31,7 @@ final class RemovalAgreement {
     private long nextRepetitionMillis = Long.MIN_VALUE;
     private boolean withdrawalPending;
 
-    /** {@code tableReducer} returns the subset of a table that must confirm a removal too. */
+    /** {@code tableReducer} returns the subset of a table in which those that do not confirm a removal must be too few to serve. */
     RemovalAgreement(
             MembershipContext context,
             PreparedRemovals preparedRemovals,
@@ -86,7 +86,13 @@ final class RemovalAgreement {
                     table,
                     tableReducer.apply(table),
                     (countedTable, callback) -> new QuorumProbe(
-                                    context, countedTable, questions, TableReachability::hasOverTwoThirds, callback)
+                                    context,
+                                    countedTable,
+                                    questions,
+                                    countedTable.size() == table.size()
+                                            ? TableReachability::hasOverTwoThirds
+                                            : counts -> !counts.maySilentMembersServe(),
+                                    callback)
                             .skipMembers(isUnreachable)
                             .retryDisagreements()
                             .allowSample(isFirstAttempt),

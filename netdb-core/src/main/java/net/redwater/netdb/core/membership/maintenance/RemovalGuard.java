@@ -69,7 +69,7 @@ final class RemovalGuard {
     }
 
     /**
-     * A threshold must hold in each of {@code tables}, and for unreachable members in each of {@code reducedTables} too. Unless they are
+     * A threshold must hold in each of {@code tables}, and unreachable members must not serve in any of {@code reducedTables}. Unless they are
      * {@code confirmed}, they may be obsolete, and no count matters. A {@code refused} removal is blocked too.
      */
     void updateState(
@@ -87,12 +87,13 @@ final class RemovalGuard {
         if (!open) {
             closedMillis = nowMillis;
         }
-        held = !reducedTables.stream().allMatch(TableReachability::allowsRemovals);
+        held = reducedTables.stream().anyMatch(TableReachability::maySilentMembersServe);
         if (held) {
             heldMillis = nowMillis;
         }
         boolean viable = confirmed
-                && reducedTables.stream().allMatch(TableReachability::reachesMajority)
+                && tables.stream().allMatch(TableReachability::reachesMajority)
+                && reducedTables.stream().allMatch(TableReachability::stopsSilentMembersAfterLoss)
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
         if ((open && !refused && !held) || !viable) {
             lossStartMillis = context.clock().getRunningMillis();
@@ -103,7 +104,7 @@ final class RemovalGuard {
         return open;
     }
 
-    /** Returns whether the unreachable members may be a third of their own table, so that they would not find themselves cut off. */
+    /** Returns whether the unreachable members may be enough of their own table to go on serving in it. */
     boolean isHeld() {
         return held;
     }

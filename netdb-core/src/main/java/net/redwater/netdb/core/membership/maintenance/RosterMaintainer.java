@@ -372,7 +372,9 @@ public final class RosterMaintainer {
         }
         tickMillis = nowMillis;
         boolean split = tables.stream().anyMatch(TableReachability::isSplit);
-        boolean blocked = removalAgreement.isRefused() || guard.isHeld();
+        boolean blocked = removalAgreement.isRefused()
+                || guard.isHeld()
+                || !tables.stream().allMatch(TableReachability::allowsRemovals);
         // Members that refuse a removal may bridge a split, in which the silent side knows no admission since its
         // start.
         bridged = !split
@@ -512,7 +514,8 @@ public final class RosterMaintainer {
                     departures.getDueMembers(slotMillis, guard.getPreparationSinceMillis(), guard.getHeldMillis())));
         }
         if (guard.isBlockedForLossTimeout()
-                && departures.getReachability(getReducedTable(getCommonTable())).reachesMajority()) {
+                && departures.getReachability(getCommonTable()).reachesMajority()
+                && departures.getReachability(getReducedTable(getCommonTable())).stopsSilentMembersAfterLoss()) {
             preparedRemovals.prepareRemovalsAfterLoss(retainMinimumTable(departures.getSilentMembers(0).stream()
                     .filter(member -> isOptedOut(member.getPosition()) || hasLostContact(member.getPosition()))
                     .toList()));

@@ -40,6 +40,19 @@ public record TableReachability(int memberCount, int silentCount) {
         return 2 * silentCount >= Math.min(memberCount, ReplicaGroups.GROUP_SIZE);
     }
 
+    /**
+     * Returns whether the silent members could go on serving behind a partition. That takes a third of the table, and successful polls:
+     * a single member has too few votes for one, and 2 matter only where they make a read.
+     */
+    public boolean maySilentMembersServe() {
+        return !hasOverTwoThirds() && silentCount >= (maySilentMembersRead() ? 2 : 3);
+    }
+
+    /** Returns whether the silent members, if this is their table, serve no longer once the loss timeout has passed. */
+    public boolean stopsSilentMembersAfterLoss() {
+        return reachesMajority() || !maySilentMembersServe();
+    }
+
     /** Returns whether some keys cannot be saved, if {@code optedOutCount} of the reachable members refuse stores. */
     public boolean isDegraded(int optedOutCount) {
         TableReachability serving = new TableReachability(memberCount, silentCount + optedOutCount);
