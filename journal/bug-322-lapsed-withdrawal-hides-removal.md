@@ -17,7 +17,7 @@ A master key's change of a delegation's record now follows that delegation's clo
 **Rejected on paper.** A first version without the margin would tie too, but a concurrent renewal would pass it whenever its tie-breaker is omitted.
 Confirming no client in such a withdrawal would make every resumption need `--widen-readers`.
 
-**Cost.** After a lapse, a change of readers and a master key's withdrawal take a second store, and the withdrawal a third during 70 s of each lifetime. A change whose lookup has taken over 2.3 s keeps its single store.
+**Cost.** After a lapse, a change of readers and a master key's withdrawal take a second store, and the withdrawal a third during 70 s of each lifetime. A change with a slow lookup at first kept its single store, which was [bug 480](bug-480-slow-removal-after-lapse.md).
 
 **Test.** `ContendedWithdrawalTest.savedRemovalOutlastsTheWithdrawalOfAnExpiredRecord` and the other `savedRemovalOutlasts` tests of that class. On router processes with a lifetime of 60 s,
 the removed client read the record in 14 of 20 rounds before the fix, and in none after it.

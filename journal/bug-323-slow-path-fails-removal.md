@@ -25,5 +25,6 @@ On router processes behind a round trip of 3.3 s, 4 of 4 removals were `UNAVAILA
 
 **Still open.** Two stores do not fit above a round trip of about 4.5 s, while an update succeeds up to about 6 s. With one store, the removal could replace a narrower record that the host has missed,
 or be passed by a renewal. The second version cannot be sent before the first is saved, for the first of these reasons.
+A call that needs a new tunnel and a lookup has four round trips, which fit up to about 2.3 s ([bug 480](bug-480-slow-removal-after-lapse.md)).
 
 **Test.** `SlowRemovalTest`. Its case with a delay of 5 s is expected to fail.

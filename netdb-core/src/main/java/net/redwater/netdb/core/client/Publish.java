@@ -254,13 +254,8 @@ final class Publish implements PublishOperation.Draft {
         if (body != null) {
             // Without a lookup, a widening must still replace the restriction that floodfills may keep as a retirement.
             boolean changesReaders = mayRemoveReaders() || (lookupFailed && policy == ReaderPolicy.WIDEN);
-            boolean mayTie = changesReaders && !lookupFailed && signer.hasObservedRecord();
-            // After a lapse the lookup is required, so a slow path would otherwise never resume with another list.
-            tieBreakerPending = mayTie && (signer.hasObservedLiveRecord() || hasTimeForTwoStores());
-            return recordSignature(
-                    mayTie && !tieBreakerPending
-                            ? signer.signChangeAboveTies(encodedBody)
-                            : signer.signRecord(encodedBody, changesReaders));
+            tieBreakerPending = changesReaders && !lookupFailed && signer.hasObservedRecord();
+            return recordSignature(signer.signRecord(encodedBody, changesReaders));
         }
         encodeWithdrawal();
         if (!tieBreakerPending) {
@@ -374,11 +369,7 @@ final class Publish implements PublishOperation.Draft {
                 && parts.owner().delegation() == null
                 && getHost().readers().isRestricted()
                 && signer.hasObservedRecord()
-                && hasTimeForTwoStores();
-    }
-
-    private boolean hasTimeForTwoStores() {
-        return getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 3 / 4;
+                && getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 3 / 4;
     }
 
     /** Returns whether sealing this restricted record is needless, because {@code next} supersedes it and meets the same conditions. */

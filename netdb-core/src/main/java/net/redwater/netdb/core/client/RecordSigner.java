@@ -177,11 +177,6 @@ final class RecordSigner {
                 + (hasExpired ? EXPIRED_DELEGATION_STEP : MAX_CONDITIONAL_VERSION_COUNT);
     }
 
-    /** Signs a change of readers with the version of its tie-breaker, for a call that has no time to store both. */
-    SignedRecord signChangeAboveTies(byte[] body) {
-        return signKnownVersion(body, computeReaderChangeVersion(getPublishTimeMillis()) + READER_CHANGE_STEP);
-    }
-
     /** Returns the one or two versions that a concurrent change of the observed record's readers has, in ascending order. */
     List<Long> computeConcurrentChangeVersions() {
         long nowMillis = getPublishTimeMillis();
@@ -238,11 +233,6 @@ final class RecordSigner {
         return Math.max(
                 header.publishTimeMillis() + parameters.getLifetimeMillis(header.type()),
                 Math.min(observedExpiryMillis, header.publishTimeMillis() + observedLifetimeMillis));
-    }
-
-    /** Returns whether the newest record that the replicas have shown or saved is unexpired. */
-    boolean hasObservedLiveRecord() {
-        return getPublishTimeMillis() < observedExpiryMillis;
     }
 
     /** Returns whether the replicas have shown or saved a record, which may have expired. */

@@ -1,0 +1,52 @@
+package net.redwater.netdb.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.Test;
+
+/** After a lapse, the removal of a client is saved between the first store of a master key's withdrawal and its retiring one. */
+class SlowCallAfterLapseTest extends HostingTestBase {
+    private static final String REMOVED_CLIENT = "tunnel that the removed client finds";
+
+    @Test
+    void removalWithAPromptLookupOutlastsTheWithdrawal() {
+        assertRemovalOutlastsWithdrawal(0);
+    }
+
+    /** A version above the tie would replace the withdrawal's first store without being shown it. */
+    @Test
+    void removalWithASlowLookupOutlastsTheWithdrawal() {
+        assertRemovalOutlastsWithdrawal(2400);
+    }
+
+    private void assertRemovalOutlastsWithdrawal(long lookupLossMillis) {
+        Host removingHost = new Host(master);
+        Host withdrawingHost = new Host(master);
+        long savedVersion = assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
+        fixture.advanceTime(LIFETIME_MILLIS * 3 / 2);
+
+        removingHost.dropAllRequests();
+        removingHost.startPublish(createRestrictedBody(2, 0));
+        fixture.advanceTime(lookupLossMillis);
+        removingHost.deliverAllRequests();
+        removingHost.dropRequests(RequestType.STORE);
+        fixture.network.getScheduler().runUntil(() -> removingHost.publisher.getVersionFloor() > savedVersion, 10_000);
+        withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+        fixture.network
+                .getScheduler()
+                .runUntil(() -> Delegation.isRetiringVersion(withdrawingHost.publisher.getVersionFloor()), 10_000);
+        withdrawingHost.dropRequests(RequestType.STORE);
+        removingHost.deliverAllRequests();
+        fixture.network.getScheduler().runUntil(() -> !removingHost.results.isEmpty(), 10_000);
+        withdrawingHost.deliverAllRequests();
+        fixture.advanceTime(10_000);
+        assertSaved(removingHost.results.get(0));
+        assertSaved(withdrawingHost.results.get(0));
+
+        withdrawingHost.publishOnce(createRestrictedBody(3, 0, 1));
+
+        assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+    }
+}
