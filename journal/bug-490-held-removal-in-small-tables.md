@@ -22,6 +22,8 @@ Exempting every side that makes no read was considered, and not built: 3 of 9 wo
 
 **Tests.** `PartialRemovalTest.minorityThatCannotServeIsRemovedWithoutTheLossTimeout` fails in all 4 cases without the fix. `minorityOfASmallTableIsNotRemovedWhileItServes` covers the sizes that stay held.
 
+On real processes, publishes succeeded again 96 s after the restart of A, and B was removed by 117 s. With a withdrawn removal, B was removed 83 s after its crash.
+
 A simulated sweep compared the recovery with that of 61c2c3a4: 4 to 8 floodfills, 1 or 2 removals that are pending, withdrawn or of opted-out members, 3 crash offsets and 2 return times.
 It differs only where the crashed floodfills are half of the reduced table, such as 2 of 5 or 3 of 7 with one removal. 61c2c3a4 removes those after the loss timeout, although they may be serving.
 
