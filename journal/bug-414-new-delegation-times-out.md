@@ -8,7 +8,7 @@ Readers got the new record anyway.
 **Cause.** The registry first looks the record up with the old key's tunnels, so that a retired key cannot replace a working registration. The new key's publisher then builds tunnels, looks it up again and stores:
 5 round trips. With provisional answers, each of the two lookups also searched for the missing replica.
 
-**Fix.** The first lookup omits that search. After the restart, 0 of 16 calls failed on router processes behind 0.7 and 1 s; the slowest took 9.8 s.
+**Fix.** The first lookup omits that search. After the restart, 0 of 16 calls failed on router processes behind 0.7 and 1 s; the slowest took 9.8 s. In a model tester's later run, 1 of 16 still timed out.
 
 **Cost.** If only a missing replica knows that the new key is retired, that key replaces the registration before its publish fails.
 

@@ -271,8 +271,7 @@ final class Publish implements PublishOperation.Draft {
             return null;
         }
         for (long version : tiedVersions) {
-            if (version > signer.getPreviousVersion()
-                    && getRemainingMillis() > AttemptScheduler.OPERATION_TIMEOUT_MILLIS * 2 / 3) {
+            if (version > signer.getPreviousVersion()) {
                 return recordSignature(signer.signKnownVersion(encodedBody, version));
             }
         }

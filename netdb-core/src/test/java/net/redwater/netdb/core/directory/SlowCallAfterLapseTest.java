@@ -12,20 +12,37 @@ class SlowCallAfterLapseTest extends HostingTestBase {
 
     @Test
     void removalWithAPromptLookupOutlastsTheWithdrawal() {
-        assertRemovalOutlastsWithdrawal(0);
+        assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS * 3 / 2, 0, 0);
     }
 
     /** A version above the tie would replace the withdrawal's first store without being shown it. */
     @Test
     void removalWithASlowLookupOutlastsTheWithdrawal() {
-        assertRemovalOutlastsWithdrawal(2400);
+        assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS * 3 / 2, 2400, 0);
     }
 
-    private void assertRemovalOutlastsWithdrawal(long lookupLossMillis) {
+    @Test
+    void removalOutlastsAPromptWithdrawalJustAfterTheExpiry() {
+        assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS + 10_000, 0, 0);
+    }
+
+    /** The withdrawal first saves the version that a change had before the expiry, and must then save the current one too. */
+    @Test
+    void removalOutlastsASlowWithdrawalJustAfterTheExpiry() {
+        assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS + 10_000, 0, 3200);
+    }
+
+    @Test
+    void removalOutlastsASlowWithdrawalLongAfterTheExpiry() {
+        assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS * 3 / 2, 0, 3200);
+    }
+
+    /** The removal's lookups are lost for {@code lookupLossMillis}, and the withdrawal's first stores for {@code storeLossMillis}. */
+    private void assertRemovalOutlastsWithdrawal(long ageMillis, long lookupLossMillis, long storeLossMillis) {
         Host removingHost = new Host(master);
         Host withdrawingHost = new Host(master);
         long savedVersion = assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
-        fixture.advanceTime(LIFETIME_MILLIS * 3 / 2);
+        fixture.advanceTime(ageMillis);
 
         removingHost.dropAllRequests();
         removingHost.startPublish(createRestrictedBody(2, 0));
@@ -33,7 +50,10 @@ class SlowCallAfterLapseTest extends HostingTestBase {
         removingHost.deliverAllRequests();
         removingHost.dropRequests(RequestType.STORE);
         fixture.network.getScheduler().runUntil(() -> removingHost.publisher.getVersionFloor() > savedVersion, 10_000);
+        withdrawingHost.dropRequests(RequestType.STORE);
         withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+        fixture.advanceTime(storeLossMillis);
+        withdrawingHost.deliverAllRequests();
         fixture.network
                 .getScheduler()
                 .runUntil(() -> Delegation.isRetiringVersion(withdrawingHost.publisher.getVersionFloor()), 10_000);
