@@ -8,10 +8,10 @@ on all 8 disks, and every reader got a confirmed `NOT_FOUND`. A reader that had 
 **Cause.** In a delegation's range the master key had no clock, so it signed the previous version plus 1. An expired version yields only to a record that is dated a skew after its expiry.
 The reader also preferred its expired copy to the replicas' live record.
 
-**Fix.** Above a delegation's record, the master key [follows that delegation's clock](../docs/protocol/directory.md#a-hosts-publish), and adds the 32 conditional versions. That is below the delegation's changes of readers, which a concurrent renewal must not pass.
+**Fix.** Above a delegation's record, the master key [follows that delegation's clock](../docs/protocol/directory.md#a-hosts-publish), and adds the 32 conditional versions in its last lifetime. Adding them always caused [bug 500](bug-500-unsaved-master-version-erases-delegated-save.md). That version is below the delegation's changes of readers, which a concurrent renewal must not pass.
 Once the delegation has expired, no such change can be in progress, and it adds 16,384. The version stays in the range, so it retires nothing. A reader with an expired copy answers `UNAVAILABLE` while the replicas show an older live record.
 
-**Cost.** Each such publish takes 32 or 16,384 of the delegation's 2 million versions. No format changes.
+**Cost.** Each such publish takes 32 or 16,384 of the delegation's 2 million versions. No format changes. It caused [bug 501](bug-501-changes-at-a-delegation-expiry.md) and a case of [bug 502](bug-502-renewal-passes-a-master-removal.md).
 
 **Still open.** An unsaved version still wins if the master key cannot know how high it is:
 

@@ -171,10 +171,14 @@ final class RecordSigner {
         if (observedDelegation == null) {
             return getClockVersion(nowMillis);
         }
-        boolean hasExpired =
-                nowMillis - AttemptScheduler.OPERATION_TIMEOUT_MILLIS >= observedDelegation.getExpiresAtMillis();
-        return Math.max(observedVersion, observedDelegation.getClockVersion(nowMillis))
-                + (hasExpired ? EXPIRED_DELEGATION_STEP : MAX_CONDITIONAL_VERSION_COUNT);
+        long version = Math.max(observedVersion, observedDelegation.getClockVersion(nowMillis));
+        long remainingMillis = observedDelegation.getExpiresAtMillis() - nowMillis;
+        if (remainingMillis >= parameters.serviceLifetimeMillis()) {
+            // If this call fails, a version ahead of the clock would replace the delegation's later saves.
+            return version;
+        }
+        boolean hasExpired = remainingMillis <= -AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
+        return version + (hasExpired ? EXPIRED_DELEGATION_STEP : MAX_CONDITIONAL_VERSION_COUNT);
     }
 
     /** Returns the one or two versions that a concurrent change of the observed record's readers has, in ascending order. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A master key publishes near the expiry of its delegation, while 2 unreachable replicas hold an unsaved version of that delegation. */
 class ExpiredUnsavedVersionTest extends HostingTestBase {
     private static final String MASTER_RECORD = "tunnel after the unsaved version's holders have returned";
+    private static final String DELEGATED_RECORD = "tunnel after the holders of the master key's version have returned";
     private static final long VALIDITY_MILLIS = 30_000;
     private static final long SKEW_MILLIS = TestRecords.PARAMETERS.maxClockSkewMillis();
     private static final long MASTER_TUNNEL_ID = 4;
@@ -75,6 +76,34 @@ class ExpiredUnsavedVersionTest extends HostingTestBase {
         assertMasterRecordOutlastsTheHoldersReturn();
     }
 
+    @Test
+    void unsavedVersionOfTheMasterKeyReplacesNoLaterDelegatedSave() {
+        assertDelegatedRecordIsFound(TestRecords.DAY_MILLIS);
+    }
+
+    @Test
+    @KnownIssue(bug = "500", failure = DELEGATED_RECORD)
+    void unsavedVersionOfTheMasterKeyReplacesNoSaveInTheLastLifetimeOfTheDelegation() {
+        assertDelegatedRecordIsFound(LIFETIME_MILLIS / 2);
+    }
+
+    /** The keys are exchanged. The delegation is valid for 30 days, of which {@code remainingMillis} are left. */
+    private void assertDelegatedRecordIsFound(long remainingMillis) {
+        long validityMillis = 30 * TestRecords.DAY_MILLIS;
+        Host delegatedHost = new Host(
+                fixture.records.delegate(fixture.getWallMillis() + remainingMillis - validityMillis, validityMillis));
+        assertSaved(delegatedHost.publishOnce(TestRecords.createBody(1)));
+        fixture.advanceTime(8000);
+        storeOnHoldersOnly(new Host(master), TestRecords.createBody(MASTER_TUNNEL_ID));
+        reconnectOtherReplicasOnly();
+        fixture.advanceTime(15_000);
+        assertSaved(delegatedHost.publishOnce(TestRecords.createBody(2)));
+        holders.forEach(holder -> holder.handlerOverrides.clear());
+        fixture.advanceTime(90_000);
+
+        assertThat(findTunnelId()).as(DELEGATED_RECORD).isEqualTo(2);
+    }
+
     /** The master key publishes {@code delayMillis} after the expiry of the delegation. */
     private void assertMasterRecordIsFound(long delayMillis, ServiceRecord unsavedRecord) {
         long expiryMillis = fixture.getWallMillis() + VALIDITY_MILLIS;
@@ -106,9 +135,13 @@ class ExpiredUnsavedVersionTest extends HostingTestBase {
         assertThat(host.publishOnce(record)).isInstanceOf(OperationResult.Unavailable.class);
     }
 
-    private void saveMasterRecordWithoutHolders(long wallTimeMillis) {
+    private void reconnectOtherReplicasOnly() {
         otherReplicas.forEach(replica -> replica.handlerOverrides.clear());
         dropRequests(holders, RequestType.LOOKUP, RequestType.STORE, RequestType.FLOOD);
+    }
+
+    private void saveMasterRecordWithoutHolders(long wallTimeMillis) {
+        reconnectOtherReplicasOnly();
         fixture.advanceTime(wallTimeMillis - fixture.getWallMillis());
         assertSaved(new Host(master).publishOnce(TestRecords.createBody(MASTER_TUNNEL_ID)));
         assertThat(findTunnelId()).isEqualTo(MASTER_TUNNEL_ID);
