@@ -14,3 +14,4 @@ from its expiry, for 5 of 6 services.
 **Cost.** Before that, several failed publishes of the delegated key that run ahead of its clock can replace the master key's save, as in bug 400.
 
 **Tests.** `ExpiredUnsavedVersionTest.unsavedVersionOfTheMasterKeyReplacesNoLaterDelegatedSave` fails without the fix. The test after it is expected to fail.
+On router processes with the fix, the tester's scripts for this bug and for bug 400 found every save, in one run each.
