@@ -15,6 +15,8 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 
 /** Groups one key's queries into batches. A query joins only a batch that has not been sent yet (R10). */
 final class KeyBatcher {
@@ -29,7 +31,7 @@ final class KeyBatcher {
     /** The replicas can take the first batches of this many proxies at once. */
     private static final int IMMEDIATE_RANK_COUNT = 64;
 
-    private record PendingQuery(IncomingRequest request, ProxyQuery query, long receivedAtMillis) {}
+    private record PendingQuery(IncomingRequest request, ProxyQuery query, long receivedAtMillis, Span span) {}
 
     private final ProxyContext context;
     private final ProxiedKey key;
@@ -59,7 +61,11 @@ final class KeyBatcher {
             request.refuse(new DirectoryReply.Busy(BatchWindow.MAX_MILLIS).encode());
             return;
         }
-        openBatch.add(new PendingQuery(request, query, context.getMonotonicMillis()));
+        openBatch.add(new PendingQuery(
+                request,
+                query,
+                context.getMonotonicMillis(),
+                context.environment().tracer().openSpan()));
         backoff.recordQuery();
         int batchSize = openBatch.size();
         if (batchSize == 1) {
@@ -130,6 +136,7 @@ final class KeyBatcher {
         timer.cancel();
         timerAtMillis = context.getMonotonicMillis();
         List<PendingQuery> batch = openBatch;
+        batch.forEach(pending -> pending.span().endWait(Wait.PROXY_BATCH));
         openBatch = new ArrayList<>();
         return batch;
     }
@@ -195,9 +202,10 @@ final class KeyBatcher {
                     ? new byte[0]
                     : key.getRecordBytes(pending.query().knownStamp());
             byte[] answer = new ProxyAnswer(windowMillis, paths.apply(index), attestations, record).encode();
+            pending.span().endWait(Wait.PROXY_ATTESTATION);
             context.answerQueue().addAnswer(pending.receivedAtMillis(), () -> {
                 counter.increment();
-                pending.request().reply(new byte[0], answer);
+                pending.span().resume(Wait.PROXY_BATCH, () -> pending.request().reply(new byte[0], answer));
             });
         }
     }

@@ -13,6 +13,8 @@ import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.DeadlineTimer;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +97,7 @@ final class AttemptScheduler {
     private final AttemptQueue.Ticket ticket;
     private final SentAttempts attempts;
     private final DeadlineTimer timer;
+    private final Span span;
 
     private State state = State.AWAITING_PERMIT;
 
@@ -118,6 +121,7 @@ final class AttemptScheduler {
         this.ticket = ticket;
         attempts = new SentAttempts(context.tunnels(), context.membership());
         timer = new DeadlineTimer(context.environment(), this::advanceState);
+        span = context.openSpan();
     }
 
     void start(long deadlineMillis) {
@@ -166,7 +170,7 @@ final class AttemptScheduler {
     private void advanceState() {
         long nowMillis = context.getMonotonicMillis();
         if (state != State.STOPPED && (nowMillis >= deadlineMillis || operation.isObsolete())) {
-            operation.handleTimeout();
+            span.resume(getWait(), operation::handleTimeout);
             return;
         }
         switch (state) {
@@ -228,6 +232,7 @@ final class AttemptScheduler {
             backOff(POLL_INTERVAL_MILLIS);
             return;
         }
+        span.endWait(getWait());
         state = State.AWAITING_TUNNEL;
         if (demand == null) {
             demand = context.tunnels().addDemand(this::advanceState);
@@ -289,7 +294,18 @@ final class AttemptScheduler {
         return operation.isTableUsable() ? attempts.selectTunnel(afterLoss, operation::prefersTunnel) : null;
     }
 
+    private Wait getWait() {
+        if (attempts.getCount() > 0) {
+            return Wait.FURTHER_ATTEMPT;
+        }
+        return state == State.AWAITING_TUNNEL ? Wait.TUNNEL : Wait.PERMIT;
+    }
+
     private void sendAttempt(Tunnel tunnel) {
+        span.resume(getWait(), () -> startAttempt(tunnel));
+    }
+
+    private void startAttempt(Tunnel tunnel) {
         Attempt attempt = new Attempt(attempts.getCount(), tunnel, context.getMonotonicMillis(), deadlineMillis);
         attempts.addAttempt(attempt);
         Request request = operation.createRequest(attempt);
@@ -313,11 +329,12 @@ final class AttemptScheduler {
                     deadlineMillis - OPERATION_TIMEOUT_MILLIS / 2,
                     attempt.startMillis() + Math.max(REPEAT_INTERVAL_MILLIS, roundTripMillis));
         }
+        Span attemptSpan = context.openSpan();
         attempts.sendRequest(
                 attempt,
                 request.withPriority(isUrgent ? settings.firstPriority() : Priority.RETRY),
                 roundTripMillis,
-                response -> handleResponse(attempt, response));
+                response -> attemptSpan.join(Wait.RESPONSE, () -> handleResponse(attempt, response)));
         setResponseTimer(attempt.startMillis());
     }
 

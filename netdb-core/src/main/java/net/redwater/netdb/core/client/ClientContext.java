@@ -11,6 +11,7 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 
 /** What the operations of one identity work with. Its tunnels, budgets and hot keys are its own; the rest is the router's. */
@@ -34,6 +35,10 @@ record ClientContext(
     /** Returns the running time from which the timeout of a new call counts, so that it also ends in time on a saturated host (R6). */
     long getCallStartMillis() {
         return environment.clock().getRunningMillis() - environment.scheduler().estimateCallDelayMillis();
+    }
+
+    Span openSpan() {
+        return environment.tracer().openSpan();
     }
 
     Cancellable schedule(long delayMillis, Runnable task) {

@@ -24,6 +24,8 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -324,13 +326,20 @@ final class LookupOperation implements AttemptScheduler.Operation {
         scheduler.stop();
         context.retainedRecords().updateRecord(record, replicated);
         recordObserver.accept(record);
-        versionSlot.saveVersion(record, durable -> finish(durable ? resultSupplier.get() : createDiskFailure()));
+        Span span = context.openSpan();
+        versionSlot.saveVersion(
+                record,
+                durable -> span.resume(
+                        Wait.VERSION_FSYNC, () -> finish(durable ? resultSupplier.get() : createDiskFailure())));
         if (state == State.SAVING_VERSION) {
             saveTimer = context.schedule(
                     startMillis + RESULT_TIMEOUT_MILLIS - context.getMonotonicMillis(),
-                    () -> finish(
-                            context.admission().isOverloaded() ? OperationResult.Busy.DEFAULT : createDiskFailure()));
+                    () -> span.resume(Wait.VERSION_FSYNC, this::handleSaveTimeout));
         }
+    }
+
+    private void handleSaveTimeout() {
+        finish(context.admission().isOverloaded() ? OperationResult.Busy.DEFAULT : createDiskFailure());
     }
 
     private boolean isRolledBack() {

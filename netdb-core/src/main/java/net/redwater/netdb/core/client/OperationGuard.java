@@ -13,6 +13,8 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +144,7 @@ final class OperationGuard {
         private final Starter starter;
         private final boolean repeatable;
         private final Consumer<OperationResult> callback;
+        private final Span span = environment.tracer().openSpan();
         private Cancellable operation = Cancellable.NONE;
         private Cancellable timeoutTimer = Cancellable.NONE;
         private boolean finished;
@@ -165,6 +168,10 @@ final class OperationGuard {
         }
 
         void start() {
+            span.join(Wait.CALL_START, this::startOperation);
+        }
+
+        private void startOperation() {
             waitingCalls.remove(this);
             if (pendingResult != null) {
                 finish(revalidatePublish(pendingResult));
@@ -191,7 +198,9 @@ final class OperationGuard {
 
         private void scheduleTimeout() {
             timeoutTimer.cancel();
-            timeoutTimer = environment.scheduler().schedule(getRemainingMillis(), this::handleTimeout);
+            timeoutTimer = environment
+                    .scheduler()
+                    .schedule(getRemainingMillis(), () -> span.resume(Wait.CALL_START, this::handleTimeout));
         }
 
         private long getRemainingMillis() {

@@ -17,6 +17,8 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a {@link Publisher}, from its lookup to its result. It decides before each signature whether the call may still sign. */
@@ -90,6 +92,7 @@ final class Publish implements PublishOperation.Draft {
     private final @Nullable List<ClientPublicKey> clients;
     private final ReaderPolicy policy;
     private final PublishObserver observer;
+    private final Span span;
 
     /** In running time. The timeout includes the lookup and every wait. */
     private final long callMillis;
@@ -134,6 +137,7 @@ final class Publish implements PublishOperation.Draft {
         this.body = body;
         this.policy = policy;
         this.observer = observer;
+        span = context.openSpan();
         clients = body instanceof ServiceRecord record ? record.authorizedClients() : null;
         callMillis = context.getCallStartMillis();
         arrivalMillis = context.environment().clock().getRunningMillis();
@@ -148,7 +152,8 @@ final class Publish implements PublishOperation.Draft {
 
     void start() {
         parts.operations().startCall(this::finish, trackedCallback -> {
-            parts.guard().runPublish(callMillis, this::startOperation, trackedCallback);
+            span.join(
+                    Wait.CALL_START, () -> parts.guard().runPublish(callMillis, this::startOperation, trackedCallback));
             return Cancellable.NONE;
         });
     }
@@ -542,7 +547,7 @@ final class Publish implements PublishOperation.Draft {
             joinTimer.cancel();
             queueEntry.cancel();
             joinedCalls.forEach(call -> call.finish(result));
-            observer.callback().accept(result);
+            span.join(Wait.CALL_RESULT, () -> observer.callback().accept(result));
         }
     }
 

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +50,7 @@ final class SharedLookups {
             lookups.add(new SharedLookup(target, lookups));
         }
         SharedLookup lookup = lookups.get(lookups.size() - 1);
-        Call call = new Call(callback, context.getCallStartMillis());
+        Call call = new Call(callback, context.getCallStartMillis(), context.openSpan());
         lookup.addCall(call);
         return () -> lookup.removeCall(call);
     }
@@ -67,11 +69,13 @@ final class SharedLookups {
     private static final class Call {
         final Consumer<OperationResult> callback;
         final long startMillis;
+        final Span span;
         Cancellable timer = Cancellable.NONE;
 
-        Call(Consumer<OperationResult> callback, long startMillis) {
+        Call(Consumer<OperationResult> callback, long startMillis, Span span) {
             this.callback = callback;
             this.startMillis = startMillis;
+            this.span = span;
         }
     }
 
@@ -116,10 +120,9 @@ final class SharedLookups {
             if (leftMillis > 0) {
                 call.timer = context.schedule(leftMillis, () -> scheduleTimeout(call));
             } else {
-                finishCall(
-                        call,
-                        Objects.requireNonNullElseGet(
-                                timeoutResult, () -> TimeoutCause.describeTimeout(context, true, 0, 0)));
+                OperationResult result = Objects.requireNonNullElseGet(
+                        timeoutResult, () -> TimeoutCause.describeTimeout(context, true, 0, 0));
+                call.span.resume(started ? Wait.CALL_START : Wait.PERMIT, () -> finishCall(call, result));
             }
         }
 
@@ -143,11 +146,15 @@ final class SharedLookups {
             }
         }
 
+        private void start() {
+            calls.getLast().span.resume(Wait.PERMIT, this::startOperation);
+        }
+
         /**
          * The calls of one deferral share an operation with the deadline of the first, and so its result at that timeout. Older calls have waited for a
          * permit, and keep their timers.
          */
-        private void start() {
+        private void startOperation() {
             started = true;
             long latestMillis = calls.getLast().startMillis;
             long startMillis = latestMillis;
@@ -193,7 +200,7 @@ final class SharedLookups {
 
         private void finishCall(Call call, OperationResult result) {
             if (removeCall(call)) {
-                call.callback.accept(result);
+                call.span.join(Wait.CALL_RESULT, () -> call.callback.accept(result));
             }
         }
 

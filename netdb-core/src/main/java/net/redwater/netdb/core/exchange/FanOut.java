@@ -7,6 +7,8 @@ import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,9 @@ final class FanOut implements Cancellable {
     private Cancellable timer = Cancellable.NONE;
     private long timerAtMillis = NEVER;
 
+    /** Traces a relayed request until its response. */
+    private Span span;
+
     interface Listener {
         void handleResult(FanOutResult result);
 
@@ -87,6 +92,7 @@ final class FanOut implements Cancellable {
         this.listener = listener;
         long nowMillis = getNowMillis();
         startMillis = nowMillis;
+        span = relayFlow == null ? Span.NONE : environment.tracer().openSpan();
         directAdmission = relayFlow == null ? dispatcher.getLoadControl() : null;
         @Nullable Query[] targets = new Query[plan.targets().size()];
         for (int index = 0; index < targets.length; index++) {
@@ -154,27 +160,35 @@ final class FanOut implements Cancellable {
     void handleAttachment(Query query, BlobFragment fragment) {
         if (listener.tryRetainBytes(fragment.data().length)) {
             attachments.handleFragment(query, fragment, getNowMillis());
-            advanceState();
+            span.join(getWait(), this::advanceState);
         }
     }
 
     void handleUploadRequest(Query query, FragmentRequest request) {
         if (uploads != null) {
             uploads.addRequest(query, request, getNowMillis());
-            advanceState();
+            span.join(getWait(), this::advanceState);
         }
     }
 
     private void recordReply(Query query, boolean refused) {
         assert !query.replied : "target " + query.targetIndex + " has replied before";
         query.replied = true;
+        Wait wait = getWait();
         // A request without rules waits for every target, and a refusal ends the wait for that one.
         if (refused && !plan.rules().isEmpty()) {
             refusedMask |= query.getTargetBit();
         } else {
             answeredMask |= query.getTargetBit();
         }
-        advanceState();
+        span.join(wait, this::advanceState);
+    }
+
+    private Wait getWait() {
+        if (state == State.FETCHING) {
+            return Wait.ATTACHMENT;
+        }
+        return (answeredMask | refusedMask) == 0 ? Wait.FIRST_REPLY : Wait.QUORUM;
     }
 
     private void advanceState() {
@@ -234,6 +248,7 @@ final class FanOut implements Cancellable {
     /** Delivers the response unless that has happened. With {@code repairsUpload}, the fan-out stays open for that. */
     private void finish(boolean repairsUpload) {
         boolean responded = state == State.REPAIRING;
+        span = Span.NONE;
         if (repairsUpload) {
             state = State.REPAIRING;
             advanceState();
@@ -274,7 +289,7 @@ final class FanOut implements Cancellable {
             timerAtMillis = atMillis;
             timer = environment.scheduler().schedule(Math.max(0, atMillis - nowMillis), () -> {
                 timerAtMillis = NEVER;
-                advanceState();
+                span.join(getWait(), this::advanceState);
             });
         }
     }

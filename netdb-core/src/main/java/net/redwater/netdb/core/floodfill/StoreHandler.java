@@ -19,6 +19,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
+import net.redwater.netdb.core.runtime.Wait;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,7 @@ final class StoreHandler implements RequestHandler {
 
     @Override
     public void handleRequest(IncomingRequest request) {
-        Waiter waiter = new Waiter(request);
+        Waiter waiter = new Waiter(request, environment.tracer());
         StoreQuery query = waiter.query;
         if (waiter.fromPublisher && (placement.isLeaving() || placement.isHandoverUnsafe(query.routingKey()))) {
             request.refuse(new DirectoryReply.NotReady().encode());
@@ -232,6 +233,9 @@ final class StoreHandler implements RequestHandler {
                     loadControl.createFlow(TrafficClass.FLOOD, stamp.headerHashPrefix(), waiter.request.getSource());
             flooder.floodRecord(waiter.query, record, flow);
         }
+        if (missing) {
+            waiters.copyWaiters(routingKey).forEach(other -> other.span.endWait(Wait.RECORD_TRANSFER));
+        }
         store.putRecord(routingKey, record, durable -> {
             if (!durable) {
                 refuseWaiters(routingKey);
@@ -262,7 +266,9 @@ final class StoreHandler implements RequestHandler {
         boolean isAcknowledgment = conflictingRecord == null
                 || (record.getHeader().type() == RecordType.SERVICE
                         && (delegation == null || query.stamp().version() >= delegation.getMinVersion()));
-        Runnable reply = () -> sendReply(waiter, conflictingRecord);
+        waiter.span.endWait(Wait.RECORD_FSYNC);
+        Runnable reply =
+                () -> waiter.span.resume(Wait.COUNTER_ANNOUNCEMENT, () -> sendReply(waiter, conflictingRecord));
         if (!waiter.fromPublisher || !isAcknowledgment) {
             reply.run();
         } else if (readinessTracker.admitAcknowledgment(query.routingKey(), record)) {

@@ -10,6 +10,8 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Scheduler;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Tracer;
 import net.redwater.netdb.core.wire.RequestType;
 
 /** The store and flood queries that wait, for one attempt at most, until their version is durable. */
@@ -28,13 +30,15 @@ final class StoreWaiters {
         final StoreQuery query;
         final IncomingRequest request;
         final boolean fromPublisher;
+        final Span span;
         private Cancellable timer = Cancellable.NONE;
 
-        Waiter(IncomingRequest request) {
+        Waiter(IncomingRequest request, Tracer tracer) {
             this.request = request;
             StoreQuery stated = StoreQuery.decode(request.getPayload());
             query = request.isUploadSentToAll() ? stated.withDelivery(StoreQuery.Delivery.UPLOAD_ONLY) : stated;
             fromPublisher = RequestType.of(request.getPayload()) == RequestType.STORE;
+            span = fromPublisher ? tracer.openSpan() : Span.NONE;
         }
     }
 

@@ -4,7 +4,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.LookupFilter;
+import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /** Delivers a router's datagrams for its own endpoint without the network, because a NAT need not route them back. */
@@ -14,7 +16,10 @@ record LocalDelivery(Environment environment, Predicate<Endpoint> isOwnEndpoint,
     public void send(Endpoint destination, byte[] datagram) {
         if (isOwnEndpoint.test(destination)) {
             byte[] copy = datagram.clone();
-            environment.scheduler().schedule(0, () -> receiver.accept(destination, copy));
+            Span span = environment.tracer().openSpan();
+            environment
+                    .scheduler()
+                    .schedule(0, () -> span.resume(Wait.TASK_QUEUE, () -> receiver.accept(destination, copy)));
         } else {
             environment.transport().send(destination, datagram);
         }

@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.Queue;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.LookupFilter;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /**
@@ -59,7 +61,8 @@ final class HandshakeQueue {
         }
         // Less urgent work leaves the end of the queue to upkeep.
         int capacity = (priority == Priority.UPKEEP ? CAPACITY : CAPACITY * 3 / 4) / activeIndexes.size();
-        boolean accepted = queue.size() < capacity && queue.add(task);
+        Span span = environment.tracer().openSpan();
+        boolean accepted = queue.size() < capacity && queue.add(() -> span.resume(Wait.TASK_QUEUE, task));
         if (priority != Priority.UPKEEP) {
             throttle.recordArrival(bucketIndex, accepted);
         }

@@ -12,21 +12,38 @@ public record Environment(
         CryptoSuite crypto,
         Transport transport,
         Storage storage,
-        Metrics metrics) {
+        Metrics metrics,
+        Tracer tracer) {
+    /** Creates an environment that traces nothing. */
+    public Environment(
+            Clock clock,
+            Scheduler scheduler,
+            RandomGenerator random,
+            CryptoSuite crypto,
+            Transport transport,
+            Storage storage,
+            Metrics metrics) {
+        this(clock, scheduler, random, crypto, transport, storage, metrics, Tracer.NONE);
+    }
+
+    public Environment withTracer(Tracer newTracer) {
+        return new Environment(clock, scheduler, random, crypto, transport, storage, metrics, newTracer);
+    }
+
     public Environment withTransport(Transport newTransport) {
-        return new Environment(clock, scheduler, random, crypto, newTransport, storage, metrics);
+        return new Environment(clock, scheduler, random, crypto, newTransport, storage, metrics, tracer);
     }
 
     public Environment withClock(NetworkClock networkClock) {
-        return new Environment(networkClock, networkClock, random, crypto, transport, storage, metrics);
+        return new Environment(networkClock, networkClock, random, crypto, transport, storage, metrics, tracer);
     }
 
     public Environment withCrypto(CryptoSuite newCrypto) {
-        return new Environment(clock, scheduler, random, newCrypto, transport, storage, metrics);
+        return new Environment(clock, scheduler, random, newCrypto, transport, storage, metrics, tracer);
     }
 
     public Environment withStorage(Storage newStorage) {
-        return new Environment(clock, scheduler, random, crypto, transport, newStorage, metrics);
+        return new Environment(clock, scheduler, random, crypto, transport, newStorage, metrics, tracer);
     }
 
     /** Runs work for a datagram outside the call that received it, where malformed input would reach the host. */

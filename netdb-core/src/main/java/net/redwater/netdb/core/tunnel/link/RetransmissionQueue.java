@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import net.redwater.netdb.core.runtime.DeadlineTimer;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class RetransmissionQueue {
         private final boolean acknowledgmentRequested;
         private final byte[] datagram;
         private final long sentMillis = table.getNowMillis();
+        private final Span span = table.environment.tracer().openSpan();
         private boolean retransmitted;
 
         /** Whether it has been overdue or reported missing. It gets no further timeout, but a gap may still prove its loss. */
@@ -136,7 +139,8 @@ final class RetransmissionQueue {
         entry.suspected = true;
         if (allowed) {
             entry.retransmitted = true;
-            table.environment.transport().send(peer, entry.datagram);
+            entry.span.resume(
+                    Wait.CELL_REPAIR, () -> table.environment.transport().send(peer, entry.datagram));
             lossListener.run();
         }
         return allowed;
