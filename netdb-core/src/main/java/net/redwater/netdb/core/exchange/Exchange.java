@@ -13,6 +13,7 @@ import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.core.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** One router's part in exchanges: as origin, as last relay and as responder. See docs/protocol/exchange.md. */
@@ -92,6 +93,11 @@ public final class Exchange {
     /** {@code supplier} returns by how much another router's estimate of the network's time may be behind this one's. */
     public void setMedianLagSupplier(LongSupplier supplier) {
         replayGuard.setMedianLagSupplier(supplier);
+    }
+
+    /** Sets the versions that UNSUPPORTED replies state. */
+    public void setOwnVersions(VersionRange versions) {
+        server.setOwnVersions(versions);
     }
 
     public LoadControl getLoadControl() {
@@ -205,7 +211,8 @@ public final class Exchange {
     private RequestSealer selectDirectSealer(Request request) {
         boolean isAuthenticated = floodfillResolver.apply(ownPosition) != null
                 || request.targets().stream()
-                        .anyMatch(target -> RequestType.of(target.payload()).isForFloodfillsOnly());
+                        .map(target -> RequestType.find(target.payload()))
+                        .anyMatch(type -> type != null && type.isForFloodfillsOnly());
         return isAuthenticated
                 ? floodfillSealer
                 : RequestSealer.createDirect(

@@ -6,6 +6,7 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,8 @@ record FanOutPlan(
             rules.add(new Request.CompletionRule(Varints.readInt(reader), reader.readU8()));
         }
         byte[] upload = (flags & HAS_UPLOAD_FLAG) == 0 ? null : Varints.readBlob(reader);
-        reader.requireEnd();
+        // No field for the last relay is known yet.
+        Extensions.readRemaining(reader);
         FanOutPlan plan = new FanOutPlan(
                 ephemeralKey,
                 nonce,

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pulledMask bit i is set if target i has offered an attachment and was asked for it, whether or not it arrived
  */
 record FanOutResult(List<SealedReply> replies, List<Refusal> refusals, int pulledMask) {
+    private static final int EXTENSIONS_HEADER = 0xff;
     private static final int PULLED_FLAG = 0x80;
     private static final int REFUSAL_FLAG = 0x40;
     private static final int REFUSAL_BYTES = 2;
@@ -37,6 +39,11 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals, int pulle
         int pulledMask = 0;
         while (reader.getRemaining() > 0) {
             int header = reader.readU8();
+            if (header == EXTENSIONS_HEADER) {
+                // No field from the last relay is known yet.
+                Extensions.readRemaining(reader);
+                break;
+            }
             if ((header & REFUSAL_FLAG) != 0 && (header & (PULLED_FLAG | HAS_ATTACHMENT_FLAG)) != 0) {
                 throw new MalformedMessageException(
                         "reply header is " + header + ", expected no other flag with a refusal");

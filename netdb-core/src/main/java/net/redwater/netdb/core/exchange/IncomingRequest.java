@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /** A decrypted query, to be answered at most once, immediately or later. */
@@ -21,6 +22,12 @@ public interface IncomingRequest {
 
     /** Returns the plaintext, starting with its request type byte. */
     byte[] getPayload();
+
+    /** Returns the fields that came with the payload. */
+    Extensions getExtensions();
+
+    /** Sets the fields of the reply. They count toward the size limit of its payload, with 2 further bytes. */
+    void setReplyExtensions(Extensions extensions);
 
     /**
      * Asks the bandwidth share of the request's type, which is divided fairly per {@code key} and per source. If this

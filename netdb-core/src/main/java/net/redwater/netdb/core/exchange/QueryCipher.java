@@ -5,6 +5,8 @@ import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Extensions;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class QueryCipher {
     private static final int REPLY_KIND = 1;
     private static final int ATTACHMENT_KIND = 2;
     private static final int KIND_BITS = 2;
+
+    /** The lowest bit of the salt, which the nonce authenticates: the reply is not {@link ReplyContent#isPlain plain}. */
+    private static final int ENVELOPE_FLAG = 1;
 
     private final CryptoSuite crypto;
     private final byte[] key;
@@ -57,18 +62,34 @@ final class QueryCipher {
     }
 
     /** Returns a new salt followed by the ciphertext. */
-    byte[] sealReply(RandomGenerator random, byte[] payload) {
+    byte[] sealReply(RandomGenerator random, ReplyContent content) {
+        byte[] payload = content.encode();
         byte[] salt = new byte[saltBytes];
         random.nextBytes(salt);
+        salt[saltBytes - 1] = (byte) ((salt[saltBytes - 1] & ~ENVELOPE_FLAG) | (content.isPlain() ? 0 : ENVELOPE_FLAG));
         return new ByteWriter(saltBytes + payload.length + CryptoSuite.TAG_BYTES)
                 .writeBytes(salt)
                 .writeBytes(crypto.seal(key, getNonce(salt, REPLY_KIND), RequestCipher.NO_ASSOCIATED_DATA, payload))
                 .toByteArray();
     }
 
-    byte @Nullable [] openReply(byte[] sealedReply) {
+    /** Returns null if the reply is not authentic or is malformed, which must not spoil those of other targets. */
+    @Nullable
+    ReplyContent openReply(byte[] sealedReply) {
         byte[] ciphertext = Arrays.copyOfRange(sealedReply, saltBytes, sealedReply.length);
-        return crypto.open(key, getNonce(sealedReply, REPLY_KIND), RequestCipher.NO_ASSOCIATED_DATA, ciphertext);
+        byte[] plaintext =
+                crypto.open(key, getNonce(sealedReply, REPLY_KIND), RequestCipher.NO_ASSOCIATED_DATA, ciphertext);
+        if (plaintext == null) {
+            return null;
+        }
+        if ((sealedReply[saltBytes - 1] & ENVELOPE_FLAG) == 0) {
+            return new ReplyContent(ReplyContent.Status.SERVED, plaintext, Extensions.NONE);
+        }
+        try {
+            return ReplyContent.decode(plaintext);
+        } catch (MalformedMessageException exception) {
+            return null;
+        }
     }
 
     byte[] sealAttachment(byte[] sealedReply, byte[] attachment) {

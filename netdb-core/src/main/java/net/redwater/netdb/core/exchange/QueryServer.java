@@ -10,8 +10,11 @@ import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Envelope;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.core.wire.UnsupportedMessageException;
+import net.redwater.netdb.core.wire.VersionRange;
 
 /** The responder's side of exchanges: decrypts queries and passes them to the handler of their type. */
 final class QueryServer {
@@ -29,6 +32,7 @@ final class QueryServer {
     private final Counter receivedQueries;
     private final Counter expiredQueries;
     private final Counter replayedQueries;
+    private VersionRange ownVersions = VersionRange.SUPPORTED;
 
     QueryServer(
             Environment environment,
@@ -49,6 +53,10 @@ final class QueryServer {
         expiredQueries = environment.metrics().getCounter("queries_expired", "Queries dropped because of their time.");
         replayedQueries =
                 environment.metrics().getCounter("queries_replayed", "Queries dropped because they were seen before.");
+    }
+
+    void setOwnVersions(VersionRange versions) {
+        ownVersions = versions;
     }
 
     void registerHandler(RequestType type, RequestHandler handler) {
@@ -88,10 +96,6 @@ final class QueryServer {
         }
         ServedQuery.Plaintext plaintext = openQuery(datagram);
         if (QueryNonces.isExpiring(datagram.nonce())) {
-            RequestType type = RequestType.of(plaintext.payload());
-            if (!type.isRelayable()) {
-                throw new MalformedMessageException("a request of type " + type + " has come through a tunnel");
-            }
             if (!replayGuard.addFingerprint(plaintext.queryCipher().getFingerprint())) {
                 replayedQueries.increment();
                 return;
@@ -101,13 +105,30 @@ final class QueryServer {
         ServedQuery query =
                 new ServedQuery(context, source, datagram, plaintext, byteCount -> table.chargeMemory(key, byteCount));
         receivedQueries.increment();
-        RequestHandler handler = handlers.get(query.getType());
+        table.addQuery(key, query, datagram.getLength());
+        try {
+            dispatchQuery(query, QueryNonces.isExpiring(datagram.nonce()));
+        } catch (UnsupportedMessageException exception) {
+            // Created on first use, because most routers never need it.
+            context.environment()
+                    .metrics()
+                    .getCounter("queries_unsupported", "Queries of a type that this release does not serve.")
+                    .increment();
+            query.refuseAsUnsupported(ownVersions.toExtensions());
+        }
+        if (query.isShed()) {
+            table.removeQuery(key);
+        }
+    }
+
+    private void dispatchQuery(ServedQuery query, boolean isRelayed) {
+        RequestType type = RequestType.of(query.getPayload());
+        if (isRelayed && !type.isRelayable()) {
+            throw new UnsupportedMessageException("a request of type " + type + " has come through a tunnel");
+        }
+        RequestHandler handler = handlers.get(type);
         if (handler != null) {
-            table.addQuery(key, query, datagram.getLength());
             handler.handleRequest(query);
-            if (query.isShed()) {
-                table.removeQuery(key);
-            }
         }
     }
 
@@ -131,7 +152,8 @@ final class QueryServer {
         if (cachedSecret == null) {
             secrets.addSecret(tag, secret);
         }
-        return new ServedQuery.Plaintext(payload, queryCipher, requestCipher);
+        Envelope envelope = Envelope.decode(payload);
+        return new ServedQuery.Plaintext(envelope.message(), envelope.extensions(), queryCipher, requestCipher);
     }
 
     void handlePull(Endpoint source, FragmentRequest pull) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.Envelope;
+import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,7 @@ public record Request(
         requireInRange("upload length", upload == null ? 0 : upload.length, 0, MAX_BLOB_BYTES);
         requireInRange("timeoutMillis", timeoutMillis, 1, MAX_TIMEOUT_MILLIS);
         for (Target target : targets) {
-            requireInRange("payload length", target.payload().length, 1, MAX_PAYLOAD_BYTES);
+            requireInRange("payload length", target.encodePayload().length, 1, MAX_PAYLOAD_BYTES);
         }
         targets = List.copyOf(targets);
         rules = List.copyOf(rules);
@@ -62,6 +64,14 @@ public record Request(
         this(targets, rules, attachmentLimit, upload, uploadToAll, timeoutMillis, Priority.UPKEEP);
     }
 
+    /** Returns this request with {@code extensions} in every query. */
+    public Request withExtensions(Extensions extensions) {
+        List<Target> extendedTargets = targets.stream()
+                .map(target -> new Target(target.floodfill(), target.payload(), target.spare(), extensions))
+                .toList();
+        return new Request(extendedTargets, rules, attachmentLimit, upload, uploadToAll, timeoutMillis, priority);
+    }
+
     public Request withPriority(Priority newPriority) {
         return new Request(targets, rules, attachmentLimit, upload, uploadToAll, timeoutMillis, newPriority);
     }
@@ -69,8 +79,19 @@ public record Request(
     /**
      * A floodfill and its plaintext query. A {@code spare} is asked only if the rules need it, in the order of the targets.
      * If all targets are spares, the fan-out asks those from which it expects the fastest replies.
+     *
+     * @param extensions through a tunnel, these must be the same for all identities of a release (R12)
      */
-    public record Target(Contact floodfill, byte[] payload, boolean spare) {
+    public record Target(Contact floodfill, byte[] payload, boolean spare, Extensions extensions) {
+        public Target(Contact floodfill, byte[] payload, boolean spare) {
+            this(floodfill, payload, spare, Extensions.NONE);
+        }
+
+        /** Returns the plaintext of the query. */
+        byte[] encodePayload() {
+            return new Envelope(payload, extensions).encode();
+        }
+
         /** Returns a target with {@code payload} for each of {@code floodfills}. None is a spare. */
         public static List<Target> createAll(List<Contact> floodfills, byte[] payload) {
             List<Target> targets = new ArrayList<>(floodfills.size());

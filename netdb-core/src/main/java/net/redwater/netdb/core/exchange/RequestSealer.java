@@ -86,11 +86,12 @@ public final class RequestSealer {
         List<QueryCipher> ciphers = new ArrayList<>(request.targets().size());
         int spareMask = 0;
         for (Request.Target target : request.targets()) {
-            int payloadIndex = payloads.indexOf(ByteBuffer.wrap(target.payload()));
+            byte[] payload = target.encodePayload();
+            int payloadIndex = payloads.indexOf(ByteBuffer.wrap(payload));
             if (payloadIndex < 0) {
                 payloadIndex = payloads.size();
-                payloads.add(ByteBuffer.wrap(target.payload()));
-                sealedPayloads.add(requestCipher.sealPayload(payloadIndex, target.payload()));
+                payloads.add(ByteBuffer.wrap(payload));
+                sealedPayloads.add(requestCipher.sealPayload(payloadIndex, payload));
             }
             int targetIndex = ciphers.size();
             QueryCipher cipher = new QueryCipher(

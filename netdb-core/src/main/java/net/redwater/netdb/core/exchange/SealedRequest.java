@@ -6,6 +6,7 @@ import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.core.wire.VersionRange;
 
 /** The origin's side of one request: its encrypted form, and the keys that open the replies. */
 public final class SealedRequest {
@@ -53,6 +54,7 @@ public final class SealedRequest {
 
     Response openResult(FanOutResult result) {
         List<Response.Reply> replies = new ArrayList<>(result.replies().size());
+        List<Response.Refusal> refusals = new ArrayList<>(result.refusals().size());
         List<Contact> pulledTargets = new ArrayList<>(1);
         for (FanOutResult.SealedReply reply : result.replies()) {
             Contact floodfill = getFloodfill(reply.targetIndex());
@@ -60,16 +62,19 @@ public final class SealedRequest {
                 pulledTargets.add(floodfill);
             }
             QueryCipher cipher = ciphers.get(reply.targetIndex());
-            byte[] payload = cipher.openReply(reply.ciphertext());
+            ReplyContent content = cipher.openReply(reply.ciphertext());
             byte[] attachment = reply.attachment();
-            if (payload != null) {
+            if (content != null && content.status() == ReplyContent.Status.UNSUPPORTED) {
+                refusals.add(Response.Refusal.createUnsupported(floodfill, VersionRange.of(content.extensions())));
+            } else if (content != null) {
                 replies.add(new Response.Reply(
                         floodfill,
-                        payload,
-                        attachment == null ? null : cipher.openAttachment(reply.ciphertext(), attachment)));
+                        content.payload(),
+                        attachment == null ? null : cipher.openAttachment(reply.ciphertext(), attachment),
+                        content.extensions()));
             }
         }
-        List<Response.Refusal> refusals = new ArrayList<>(result.refusals().size());
+
         for (FanOutResult.Refusal refusal : result.refusals()) {
             refusals.add(new Response.Refusal(
                     getFloodfill(refusal.targetIndex()), refusal.retryAfterMillis(), refusal.hotKey()));

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class ServedQuery implements IncomingRequest {
     private final Endpoint source;
     private final QueryDatagram query;
     private final long receivedAtMillis;
-    private final RequestType type;
+
     private final Plaintext plaintext;
     private final IntConsumer memoryAccount;
 
@@ -36,6 +37,7 @@ final class ServedQuery implements IncomingRequest {
 
     private @Nullable Flow flow;
     private boolean shed;
+    private Extensions replyExtensions = Extensions.NONE;
     private byte @Nullable [] sealedReply;
     private byte @Nullable [] attachment;
     private long attachmentDelayMillis;
@@ -47,7 +49,7 @@ final class ServedQuery implements IncomingRequest {
     private @Nullable PendingUpload pendingUpload;
 
     /** What the decryption of a query yields. */
-    record Plaintext(byte[] payload, QueryCipher queryCipher, RequestCipher requestCipher) {}
+    record Plaintext(byte[] payload, Extensions extensions, QueryCipher queryCipher, RequestCipher requestCipher) {}
 
     private record PendingUpload(BlobAssembler assembler, Consumer<byte[]> callback, Cancellable timer) {}
 
@@ -65,12 +67,13 @@ final class ServedQuery implements IncomingRequest {
         this.plaintext = plaintext;
         this.memoryAccount = memoryAccount;
         receivedAtMillis = environment.clock().getMonotonicMillis();
-        type = RequestType.of(plaintext.payload());
+
         token = context.tokens().issueToken(source);
     }
 
-    RequestType getType() {
-        return type;
+    /** Answers UNSUPPORTED, unless the query has been answered. {@code ownExtensions} state this router's versions. */
+    void refuseAsUnsupported(Extensions ownExtensions) {
+        sendReply(true, ReplyContent.createUnsupported(ownExtensions), null, 0);
     }
 
     /** Returns whether a direct query of the last {@code maxAgeMillis} still awaits its pull or its upload. */
@@ -101,9 +104,20 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
+    public Extensions getExtensions() {
+        return plaintext.extensions();
+    }
+
+    @Override
+    public void setReplyExtensions(Extensions extensions) {
+        replyExtensions = extensions;
+    }
+
+    @Override
     public boolean requestAdmission(long key) {
         LoadControl loadControl = context.loadControl();
-        flow = loadControl.createFlow(loadControl.classifyReply(type, source, false), key, source);
+        flow = loadControl.createFlow(
+                loadControl.classifyReply(RequestType.of(getPayload()), source, false), key, source);
         shed = !admitOrRefuse(flow);
         return !shed;
     }
@@ -111,7 +125,7 @@ final class ServedQuery implements IncomingRequest {
     @Override
     public void reply(byte[] payload, byte @Nullable [] attachment) {
         if (!attachmentPending) {
-            sendReply(false, payload, attachment, 0);
+            sendReply(false, createContent(payload), attachment, 0);
         } else if (attachment != null) {
             supplyAttachment(attachment);
         }
@@ -119,12 +133,12 @@ final class ServedQuery implements IncomingRequest {
 
     @Override
     public void announceAttachment(long delayMillis) {
-        sendReply(false, new byte[0], null, Math.max(1, delayMillis));
+        sendReply(false, createContent(new byte[0]), null, Math.max(1, delayMillis));
     }
 
     @Override
     public void refuse(byte[] payload) {
-        sendReply(true, payload, null, 0);
+        sendReply(true, createContent(payload), null, 0);
     }
 
     @Override
@@ -165,7 +179,7 @@ final class ServedQuery implements IncomingRequest {
         // Behind a queue the first reply is more likely late than lost. Only upkeep, such as a probe, cannot risk that.
         if (repeatedQuery.sealedPayload().length == query.sealedPayload().length
                 && (query.priority() == Priority.UPKEEP
-                        || !(getFlow().isCongested() || context.loadControl().hasStandingQueue()))) {
+                        || !(isCongested() || context.loadControl().hasStandingQueue()))) {
             sendLatestDatagram(false, true);
         }
     }
@@ -237,18 +251,23 @@ final class ServedQuery implements IncomingRequest {
                 .sealAttachment(Objects.requireNonNull(sealedReply), Objects.requireNonNull(attachment));
     }
 
-    private void sendReply(boolean refused, byte[] payload, byte @Nullable [] offeredAttachment, long delayMillis) {
+    private ReplyContent createContent(byte[] payload) {
+        return new ReplyContent(ReplyContent.Status.SERVED, payload, replyExtensions);
+    }
+
+    private void sendReply(
+            boolean refused, ReplyContent content, byte @Nullable [] offeredAttachment, long delayMillis) {
         int attachmentLength = offeredAttachment == null ? 0 : offeredAttachment.length;
         Request.requireInRange(
                 "reply payload length",
-                payload.length,
+                content.encode().length,
                 0,
                 QueryDatagram.getMaxReplyPayloadBytes(query.sealedPayload()));
         Request.requireInRange("attachment length", attachmentLength, 0, Request.MAX_BLOB_BYTES);
         if (sealedReply != null || shed) {
             return;
         }
-        sealedReply = plaintext.queryCipher().sealReply(environment.random(), payload);
+        sealedReply = plaintext.queryCipher().sealReply(environment.random(), content);
         attachmentDelayMillis = delayMillis;
         attachmentPending = delayMillis > 0;
         attachment = offeredAttachment;
@@ -327,10 +346,16 @@ final class ServedQuery implements IncomingRequest {
         return admitted;
     }
 
+    /** A query of an unknown type has no flow. */
+    private boolean isCongested() {
+        return RequestType.find(getPayload()) != null && getFlow().isCongested();
+    }
+
     private Flow getFlow() {
         if (flow == null) {
             LoadControl loadControl = context.loadControl();
-            flow = loadControl.createFlow(loadControl.classifyReply(type, source, attachment != null), source);
+            flow = loadControl.createFlow(
+                    loadControl.classifyReply(RequestType.of(getPayload()), source, attachment != null), source);
         }
         return flow;
     }

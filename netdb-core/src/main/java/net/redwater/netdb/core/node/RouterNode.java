@@ -44,6 +44,7 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.tunnel.TunnelStatus;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Envelope;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 
@@ -179,12 +180,14 @@ public final class RouterNode {
         });
     }
 
-    public void handleDatagram(Endpoint source, byte[] datagram) {
+    public void handleDatagram(Endpoint source, byte[] receivedBytes) {
         if (!environment.transport().isPermitted(source)) {
             forbiddenSourceCounter.increment();
             return;
         }
         try {
+            // No field of a datagram is known yet. None is passed on, so none can mark a tunnel (R11).
+            byte[] datagram = Envelope.decode(receivedBytes).message();
             DatagramType type = DatagramType.of(datagram);
             if (type.isTunnelTraffic()) {
                 tunnelManager.handleDatagram(source, type, datagram);

@@ -133,7 +133,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 case MESSAGE -> handleFragment(pending, frame);
                 case PROBE -> handleEcho(pending);
                 case REFUSAL -> handleRefusal(pending, frame);
-                case RECEIPT -> {}
+                case RECEIPT, UNSUPPORTED -> {}
             }
         }
         if (previousHealth == TunnelHealth.FAILED && getHealth().isWorking()) {

@@ -47,6 +47,16 @@ public final class ByteReader {
         return value;
     }
 
+    /** Reads the index of one of {@code types}, or throws {@link UnsupportedMessageException} for that of another release. */
+    public <T> T readType(String fieldName, List<T> types) {
+        int code = readU8();
+        if (code >= types.size()) {
+            throw new UnsupportedMessageException(
+                    fieldName + " is " + code + ", expected at most " + (types.size() - 1));
+        }
+        return types.get(code);
+    }
+
     public byte[] readBytes(int byteCount) {
         skip(byteCount);
         return Arrays.copyOfRange(bytes, position - byteCount, position);

@@ -1,7 +1,7 @@
 package net.redwater.netdb.core.wire;
 
 /** Bytes from a peer do not follow the wire format. Has no stack trace, because peers can cause it at will. */
-public final class MalformedMessageException extends RuntimeException {
+public sealed class MalformedMessageException extends RuntimeException permits UnsupportedMessageException {
     private static final long serialVersionUID = 1;
 
     public MalformedMessageException(String message) {

@@ -1,8 +1,9 @@
 package net.redwater.netdb.core.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The first byte of every request payload, which selects the handler on the floodfill. */
+/** The first byte of every request payload, which selects the handler on the floodfill. Codes are below 128. */
 public enum RequestType {
     // Directory: 1 to 15.
     LOOKUP(1),
@@ -36,15 +37,24 @@ public enum RequestType {
         this.code = code;
     }
 
-    /** Returns the type of {@code payload}, or throws {@link MalformedMessageException}. */
+    /** Returns the type of {@code payload}, or throws {@link UnsupportedMessageException}. */
     public static RequestType of(byte[] payload) {
+        RequestType type = find(payload);
+        if (type == null) {
+            throw new UnsupportedMessageException("unknown request type " + Byte.toUnsignedInt(payload[0]));
+        }
+        return type;
+    }
+
+    /** Returns the type of {@code payload}, which must not be empty, or null if this release does not know it. */
+    public static @Nullable RequestType find(byte[] payload) {
         int code = new ByteReader(payload).readU8();
         for (RequestType type : VALUES) {
             if (type.code == code) {
                 return type;
             }
         }
-        throw new MalformedMessageException("unknown request type " + code);
+        return null;
     }
 
     /** Returns a reader positioned after the type byte of {@code payload}. */

@@ -48,7 +48,7 @@ class TunnelSecurityTest {
     void buildMessagesHaveTheSameSizeOnEveryLink() {
         assertThat(fixture.getDatagrams(DatagramType.BUILD_REQUEST))
                 .hasSize(12)
-                .allMatch(datagram -> datagram.bytes().length == 325);
+                .allMatch(datagram -> datagram.bytes().length == 349);
         assertThat(fixture.getDatagrams(DatagramType.BUILD_REPLY))
                 .hasSize(12)
                 .allMatch(datagram -> datagram.bytes().length == 157);

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.hostile;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /** An incoming request whose subclasses observe or alter what the honest handler does with it. */
@@ -26,6 +27,16 @@ public abstract class ForwardingRequest implements IncomingRequest {
     @Override
     public byte[] getPayload() {
         return delegate.getPayload();
+    }
+
+    @Override
+    public Extensions getExtensions() {
+        return delegate.getExtensions();
+    }
+
+    @Override
+    public void setReplyExtensions(Extensions extensions) {
+        delegate.setReplyExtensions(extensions);
     }
 
     @Override

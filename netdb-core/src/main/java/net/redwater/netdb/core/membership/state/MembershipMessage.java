@@ -5,7 +5,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.RequestType;
 
-/** The second byte of a membership request. The ordinal is the wire code. */
+/** The second byte of a membership request. The ordinal is the wire code, so a new constant goes last. */
 public enum MembershipMessage {
     POLL,
     GET_MANIFEST,
@@ -30,7 +30,7 @@ public enum MembershipMessage {
     private static final List<MembershipMessage> VALUES = List.of(values());
 
     public static MembershipMessage read(ByteReader reader) {
-        return VALUES.get(reader.readBoundedU8("membership message type", VALUES.size() - 1));
+        return reader.readType("membership message type", VALUES);
     }
 
     public ByteWriter createWriter() {

@@ -17,6 +17,8 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  * type (1) | message ID (2) | fragment index (4 bits) | fragment count - 1 (4 bits) | delay (2) | length (2) | payload | zeros
  * </pre>
  *
+ * Receivers ignore the padding, where a later release may put extension fields, and an echo does not return it.
+ *
  * @param delayMillis in a request, the time after which the last relay sends a receipt; in an answer, the time for which
  *     the last relay has held the request, so that the origin can measure the round trip without the floodfills
  */
@@ -45,6 +47,10 @@ public record Frame(
     /** Returns the refusal of the forward cell numbered {@code sequence}. */
     public static Frame createRefusal(int sequence) {
         return new Frame(FrameType.REFUSAL, sequence & MAX_MESSAGE_ID, 0, 1, 0, new byte[0]);
+    }
+
+    public static Frame createUnsupported(int messageId) {
+        return new Frame(FrameType.UNSUPPORTED, messageId, 0, 1, 0, new byte[0]);
     }
 
     public static List<Frame> splitMessage(int messageId, long delayMillis, byte[] message) {

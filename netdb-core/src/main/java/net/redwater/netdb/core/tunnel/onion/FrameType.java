@@ -11,7 +11,9 @@ public enum FrameType {
     /** Tells the origin that a request has arrived, and that its response waits for floodfills. */
     RECEIPT(2),
     /** A relay had no bandwidth for a forward cell. The message ID is the low 16 bits of that cell's sequence number. */
-    REFUSAL(3);
+    REFUSAL(3),
+    /** The last relay's answer to a frame of a type that it does not serve. Every unknown type is read as this one. */
+    UNSUPPORTED(4);
 
     private static final FrameType[] VALUES = values();
 
@@ -22,7 +24,7 @@ public enum FrameType {
     }
 
     static FrameType read(ByteReader reader) {
-        return VALUES[reader.readBoundedU8("frame type", VALUES.length - 1)];
+        return VALUES[Math.min(reader.readU8(), UNSUPPORTED.code)];
     }
 
     int getCode() {

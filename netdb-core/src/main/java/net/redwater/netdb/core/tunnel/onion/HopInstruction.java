@@ -26,7 +26,10 @@ public record HopInstruction(
 
     private static final int MAX_ENDPOINT_BYTES = 19;
 
-    static final int BYTES = Integer.BYTES + 2 * SECRET_BYTES + 1 + MAX_ENDPOINT_BYTES;
+    /** The least padding, which a relay ignores. A later release may put extension fields there. */
+    private static final int MIN_EXTENSION_BYTES = 8;
+
+    static final int BYTES = Integer.BYTES + 2 * SECRET_BYTES + 1 + MAX_ENDPOINT_BYTES + MIN_EXTENSION_BYTES;
 
     private static final long MIN_PERIOD_MILLIS = 10 * 60_000;
 

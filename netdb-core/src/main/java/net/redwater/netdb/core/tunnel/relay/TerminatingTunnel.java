@@ -43,6 +43,8 @@ final class TerminatingTunnel extends EstablishedTunnel {
         resetIdleTimeout();
         if (frame.type() == FrameType.PROBE) {
             sendFrame(frame);
+        } else if (frame.type() == FrameType.UNSUPPORTED) {
+            sendFrame(Frame.createUnsupported(frame.messageId()));
         } else if (frame.type() == FrameType.MESSAGE) {
             byte[] request = service.getReassembler().addFragment(tunnelNumber, frame);
             if (request != null && service.admitRequest(flow, request)) {
@@ -79,7 +81,8 @@ final class TerminatingTunnel extends EstablishedTunnel {
             receiptTimer.cancel();
             receiptTimer = null;
         }
-        boolean dropped = frame.type() == FrameType.PROBE ? flow.isExhausted() : flow.isOverdrawn();
+        boolean isEcho = frame.type() == FrameType.PROBE || frame.type() == FrameType.UNSUPPORTED;
+        boolean dropped = isEcho ? flow.isExhausted() : flow.isOverdrawn();
         if (!closed && lastSequence < Link.MAX_SEQUENCE && !dropped) {
             lastSequence++;
             sendCell(inboundLink, new Cell(lastSequence, frame.getRole(), cipher.sealFrame(lastSequence, frame)));

@@ -46,6 +46,16 @@ class FrameTest {
     }
 
     @Test
+    void unknownTypeIsUnsupportedAndPaddingIsNotEchoed() {
+        byte[] plaintext = {99, 0, 7, 0, 0, 0, 0, 0, (byte) 200, 1, 5, 0};
+
+        Frame frame = Frame.open(CRYPTO, KEY, 1, CRYPTO.seal(KEY, 1, new byte[0], plaintext));
+
+        assertThat(frame.seal(CRYPTO, KEY, 1))
+                .isEqualTo(Frame.createUnsupported(7).seal(CRYPTO, KEY, 1));
+    }
+
+    @Test
     void reassemblerEvictsTheOldestIncompleteMessage() {
         Reassembler reassembler = new Reassembler(2000);
         List<Frame> frames = Frame.splitMessage(1, 0, new byte[2000]);
