@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 final class DatagramChannels {
     private static final Logger LOG = AsyncLogger.getLogger(DatagramChannels.class);
 
-    /** Above the protocol's limit, so that a datagram which the kernel truncated is recognized as oversized. */
-    private static final int RECEIVE_SLOT_BYTES = 1280;
+    /** Above the protocol's limit and any trailer, so that a datagram which the kernel truncated is recognized as oversized. */
+    static final int RECEIVE_SLOT_BYTES = 1344;
 
     /** Most reads find one datagram, and Netty prepares every slot of a batch through JNI whether it is filled or not. */
     private static final int FIRST_BATCH_SIZE = 4;

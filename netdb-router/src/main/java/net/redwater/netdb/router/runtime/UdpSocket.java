@@ -29,6 +29,7 @@ public final class UdpSocket implements Transport, AutoCloseable {
     private final Consumer<Throwable> errorHandler;
     private final Runnable flushTask = this::flushDatagrams;
     private volatile BiConsumer<Endpoint, byte[]> receiver = (source, datagram) -> {};
+    private volatile int maxReceivedBytes = Transport.MAX_DATAGRAM_BYTES;
     private @Nullable LookupFilter lookupFilter;
     private boolean reading;
     private int unflushedCount;
@@ -61,6 +62,16 @@ public final class UdpSocket implements Transport, AutoCloseable {
     /** Sets what is called on the loop for each datagram. Until then datagrams are discarded. */
     public void setReceiver(BiConsumer<Endpoint, byte[]> receiver) {
         this.receiver = receiver;
+    }
+
+    /** Accepts datagrams that exceed the protocol's limit by up to {@code trailerBytes}, for a host that appends data of its own. */
+    public void setTrailerLimit(int trailerBytes) {
+        int maxTrailerBytes = DatagramChannels.RECEIVE_SLOT_BYTES - 1 - Transport.MAX_DATAGRAM_BYTES;
+        if (trailerBytes < 0 || trailerBytes > maxTrailerBytes) {
+            throw new IllegalArgumentException(
+                    "trailerBytes is " + trailerBytes + ", expected 0 to " + maxTrailerBytes);
+        }
+        maxReceivedBytes = Transport.MAX_DATAGRAM_BYTES + trailerBytes;
     }
 
     /** Must be called on the loop. */
@@ -132,7 +143,7 @@ public final class UdpSocket implements Transport, AutoCloseable {
             reading = true;
             receivedBytes += packet.content().readableBytes();
             receivedDatagrams++;
-            if (packet.content().readableBytes() <= Transport.MAX_DATAGRAM_BYTES
+            if (packet.content().readableBytes() <= maxReceivedBytes
                     && context.channel().isOpen()) {
                 receiver.accept(Endpoint.of(packet.sender()), ByteBufUtil.getBytes(packet.content()));
             }

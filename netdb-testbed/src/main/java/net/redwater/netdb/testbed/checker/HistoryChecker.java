@@ -31,7 +31,7 @@ public final class HistoryChecker {
         findings = new FindingWriter(truth, report);
         availability = new AvailabilityChecker(truth, report);
         freshness = new FreshnessChecker(truth, availability, report);
-        statistics = new StatisticsCollector(truth, report);
+        statistics = new StatisticsCollector(truth, offeredLoad, report);
     }
 
     /**

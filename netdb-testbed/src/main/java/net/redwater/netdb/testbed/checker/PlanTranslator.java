@@ -6,6 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import net.redwater.netdb.core.attestation.KeyCapacity;
+import net.redwater.netdb.testbed.history.KeyId;
+import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Group;
@@ -76,7 +79,17 @@ final class PlanTranslator {
                         .getPeakFactor(
                                 Math.floorDiv(timeMicros - measuredStartMicros, 1000),
                                 scenario.network().floodfillCount()),
-                routerIndex -> getUplinkBytesPerSecond(plan.getRouters().get(routerIndex)));
+                routerIndex -> getUplinkBytesPerSecond(plan.getRouters().get(routerIndex)),
+                this::isKeyHot);
+    }
+
+    private boolean isKeyHot(Operation lookup) {
+        return lookup.key().kind() == KeyId.Kind.SERVICE
+                && plan.getWorkload()
+                                .computeServiceLookupRate(
+                                        lookup.key().index(),
+                                        Math.floorDiv(lookup.scheduledMicros() - measuredStartMicros, 1000))
+                        > new KeyCapacity(() -> Double.POSITIVE_INFINITY).getDirectRate();
     }
 
     private long getUplinkBytesPerSecond(PlannedRouter router) {

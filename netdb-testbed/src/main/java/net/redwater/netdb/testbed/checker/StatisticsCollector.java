@@ -15,16 +15,19 @@ import net.redwater.netdb.testbed.report.PartialReport;
 import net.redwater.netdb.testbed.report.SegmentStatistics;
 import net.redwater.netdb.testbed.report.Target;
 import net.redwater.netdb.testbed.report.TargetStatistics;
+import net.redwater.netdb.testbed.trace.LatencyBreakdown;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the operations and traffic of the measured part to a report's statistics. */
 final class StatisticsCollector {
     private final GroundTruth truth;
+    private final OfferedLoad offeredLoad;
     private final PartialReport report;
     private final Measurement measurement;
     private long sentBytes;
 
-    StatisticsCollector(GroundTruth truth, PartialReport report) {
+    StatisticsCollector(GroundTruth truth, OfferedLoad offeredLoad, PartialReport report) {
+        this.offeredLoad = offeredLoad;
         this.truth = truth;
         this.report = report;
         measurement = report.measurement();
@@ -41,8 +44,12 @@ final class StatisticsCollector {
         if (!measurement.contains(lookup.scheduledMicros())) {
             return;
         }
-        (liveSave != null || lookup.isFound() ? report.liveKeyLookups() : report.missingKeyLookups())
-                .addOperation(lookup);
+        boolean isLive = liveSave != null || lookup.isFound();
+        (isLive ? report.liveKeyLookups() : report.missingKeyLookups()).addOperation(lookup);
+        LatencyBreakdown.Kind liveKind =
+                offeredLoad.isKeyHot().test(lookup) ? LatencyBreakdown.Kind.HOT_KEYS : LatencyBreakdown.Kind.OTHER_KEYS;
+        getSegment(lookup.scheduledMicros())
+                .addLatencyParts(isLive ? liveKind : LatencyBreakdown.Kind.MISSING_KEYS, lookup);
         getInterval(lookup).getLookups().addOperation(lookup);
         if (lookup.outcome().isFailure()
                 && truth.getRouter(lookup.routerIndex()).isImpaired()) {
@@ -65,6 +72,7 @@ final class StatisticsCollector {
             report.publishes().addOperation(publish);
             getInterval(publish).getPublishes().addOperation(publish);
             getSegment(publish.scheduledMicros()).addPublish(publish);
+            getSegment(publish.scheduledMicros()).addLatencyParts(LatencyBreakdown.Kind.PUBLISHES, publish);
         }
     }
 

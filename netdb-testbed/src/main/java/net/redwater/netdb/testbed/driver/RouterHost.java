@@ -4,6 +4,8 @@ import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.testbed.trace.CausalPath;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One router's machine, which outlives the router's crashes. Faults and the link model are the driver's job. Except for
@@ -13,7 +15,8 @@ public interface RouterHost {
     /** Receives the datagrams that arrive at a router's machine. */
     @FunctionalInterface
     interface DatagramReceiver {
-        void handleDatagram(int sourceIndex, byte[] datagram);
+        /** {@code path} is that of the call which has caused {@code datagram}, until now. */
+        void handleDatagram(int sourceIndex, byte[] datagram, @Nullable CausalPath path);
     }
 
     /** Runs {@code firstTask} on the router's thread, and from then on passes datagrams to {@code receiver}. */
@@ -42,8 +45,13 @@ public interface RouterHost {
 
     CryptoSuite getCrypto();
 
-    /** Delivers {@code datagram} to another router's machine after {@code delayMicros}. */
-    void send(int destinationIndex, byte[] datagram, long delayMicros);
+    /** Delivers {@code datagram} to another router's machine after {@code delayMicros}. {@code path} includes that delay, and the hosts add theirs. */
+    void send(int destinationIndex, byte[] datagram, long delayMicros, @Nullable CausalPath path);
+
+    /** Sends a datagram that no call has caused. */
+    default void send(int destinationIndex, byte[] datagram, long delayMicros) {
+        send(destinationIndex, datagram, delayMicros, null);
+    }
 
     /** Returns one of the machine's disks. A disk is empty until it is written or copied to. */
     Storage openDisk(int diskIndex);

@@ -15,6 +15,9 @@ import net.redwater.netdb.testbed.history.NodeObserver;
 import net.redwater.netdb.testbed.hostile.Misbehavior;
 import net.redwater.netdb.testbed.network.AddressTable;
 import net.redwater.netdb.testbed.network.RouterLink;
+import net.redwater.netdb.testbed.trace.CausalPath;
+import net.redwater.netdb.testbed.trace.LatencyPart;
+import net.redwater.netdb.testbed.trace.PathTracer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ public final class RouterMachine {
     private final AddressTable addresses;
     private final NodeCustomizer customizer;
     private final NodeObserver observer;
+    private final PathTracer tracer;
     private final @Nullable Misbehavior misbehavior;
     private final Metrics metrics = new Metrics();
     private @Nullable Instance instance;
@@ -61,6 +65,7 @@ public final class RouterMachine {
         this.addresses = addresses;
         this.customizer = customizer;
         this.observer = observer;
+        tracer = observer.getTracer();
         this.misbehavior = misbehavior;
     }
 
@@ -88,7 +93,7 @@ public final class RouterMachine {
     public Instance startInstance(StartSettings settings, Consumer<RouterNode> initializer) {
         killInstance();
         host.recordRouterState(true);
-        VirtualProcess process = new VirtualProcess(host, settings.clockOffsetMillis());
+        VirtualProcess process = new VirtualProcess(host, tracer, settings.clockOffsetMillis());
         Environment environment = createEnvironment(process, settings.diskIndex());
         RouterNode node = new RouterNode(
                 environment,
@@ -118,20 +123,22 @@ public final class RouterMachine {
     }
 
     /** The {@link RouterHost.DatagramReceiver} of this machine. */
-    public void handleDatagram(int sourceIndex, byte[] datagram) {
+    public void handleDatagram(int sourceIndex, byte[] datagram, @Nullable CausalPath path) {
+        long arrivalMicros = host.getTimeMicros();
         Instance current = instance;
-        if (current == null || !link.acceptsFrom(sourceIndex, host.getTimeMicros())) {
+        if (current == null || !link.acceptsFrom(sourceIndex, arrivalMicros)) {
             return;
         }
         Endpoint source = addresses.getEndpoint(sourceIndex);
-        current.process().deliverDatagram(() -> {
-            if (misbehavior == null) {
-                passToNode(current.node(), source, datagram);
-            } else {
-                misbehavior.filterDatagram(
-                        source, datagram, (sender, bytes) -> passToNode(current.node(), sender, bytes));
-            }
-        });
+        current.process()
+                .deliverDatagram(() -> tracer.runDatagramHandler(path, arrivalMicros, () -> {
+                    if (misbehavior == null) {
+                        passToNode(current.node(), source, datagram);
+                    } else {
+                        misbehavior.filterDatagram(
+                                source, datagram, (sender, bytes) -> passToNode(current.node(), sender, bytes));
+                    }
+                }));
     }
 
     private void passToNode(RouterNode node, Endpoint source, byte[] datagram) {
@@ -145,16 +152,24 @@ public final class RouterMachine {
         if (destinationIndex < 0) {
             return;
         }
-        long delayMicros = link.transmitDatagram(destinationIndex, datagram.length, host.getTimeMicros());
-        if (delayMicros != RouterLink.DROPPED) {
-            host.send(destinationIndex, datagram, delayMicros);
+        long nowMicros = host.getTimeMicros();
+        long delayMicros = link.transmitDatagram(destinationIndex, datagram.length, nowMicros);
+        if (delayMicros == RouterLink.DROPPED) {
+            return;
         }
+        CausalPath path = tracer.findPath(nowMicros);
+        if (path != null) {
+            long linkMicros = link.getLinkDelayMicros(destinationIndex);
+            path = path.addMicros(LatencyPart.LINK_DELAY, linkMicros)
+                    .addMicros(LatencyPart.UPLINK_QUEUE, delayMicros - linkMicros);
+        }
+        host.send(destinationIndex, datagram, delayMicros, path);
     }
 
     private Environment createEnvironment(VirtualProcess process, int diskIndex) {
         Storage storage = process.mountDisk(host.openDisk(diskIndex));
         Environment environment = new Environment(
-                process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics);
+                process, process, host.getRandom(), host.getCrypto(), this::sendDatagram, storage, metrics, tracer);
         if (misbehavior != null) {
             environment = misbehavior.decorateEnvironment(environment);
         }

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.runtime.Scheduler;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.scenario.Interval;
+import net.redwater.netdb.testbed.trace.PathTracer;
 import org.jspecify.annotations.Nullable;
 
 /** What an operating system does for a router from one start to its crash: clocks, timers, suspension and the kill. */
@@ -17,6 +18,7 @@ public final class VirtualProcess implements Clock, Scheduler {
     private static final int MAX_BUFFERED_DATAGRAM_COUNT = 128;
 
     private final RouterHost host;
+    private final PathTracer tracer;
     private long clockOffsetMillis;
     private long monotonicOriginMillis = Plan.START_MILLIS;
     private OptionalLong systemSuspendMillis = OptionalLong.empty();
@@ -24,7 +26,8 @@ public final class VirtualProcess implements Clock, Scheduler {
     private int bufferedDatagramCount;
     private boolean killed;
 
-    VirtualProcess(RouterHost host, long clockOffsetMillis) {
+    VirtualProcess(RouterHost host, PathTracer tracer, long clockOffsetMillis) {
+        this.tracer = tracer;
         this.host = host;
         this.clockOffsetMillis = clockOffsetMillis;
     }
@@ -70,9 +73,9 @@ public final class VirtualProcess implements Clock, Scheduler {
     /** Runs {@code task} now, or when the pause ends, or never if the process is killed first. */
     void runTask(Runnable task) {
         if (suspendedTasks != null) {
-            suspendedTasks.add(task);
+            suspendedTasks.add(() -> tracer.runWithoutPath(task));
         } else if (!killed) {
-            task.run();
+            tracer.runWithoutPath(task);
         }
     }
 
@@ -128,7 +131,11 @@ public final class VirtualProcess implements Clock, Scheduler {
         }
 
         void scheduleOnHost() {
-            hostTimer = host.scheduleAt((deadlineMillis + monotonicOriginMillis) * 1000, this);
+            hostTimer = host.scheduleAt(getDueMicros(), this);
+        }
+
+        private long getDueMicros() {
+            return (deadlineMillis + monotonicOriginMillis) * 1000;
         }
 
         @Override
@@ -137,8 +144,8 @@ public final class VirtualProcess implements Clock, Scheduler {
                 suspendedTasks.add(this);
             } else if (task != null && !killed && getMonotonicMillis() < deadlineMillis) {
                 scheduleOnHost(); // The monotonic clock has been stopped by a system suspend.
-            } else if (task != null) {
-                runTask(task);
+            } else if (task != null && !killed) {
+                tracer.runTimer(getDueMicros(), task);
             }
         }
 

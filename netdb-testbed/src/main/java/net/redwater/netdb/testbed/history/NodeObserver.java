@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.history;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testbed.trace.PathTracer;
 
 /** Watches one router's nodes without changing their behavior. Called on the router's thread. */
 public interface NodeObserver {
@@ -16,6 +17,11 @@ public interface NodeObserver {
     /** Returns the interceptors to give a new node in place of {@code interceptors}. */
     default Interceptors observeInterceptors(Interceptors interceptors) {
         return interceptors;
+    }
+
+    /** Returns the tracer of the router's calls. An observer that records no call returns a new one, which stays idle. */
+    default PathTracer getTracer() {
+        return new PathTracer(-1, () -> 0);
     }
 
     /** Records a datagram immediately before the node handles it. */

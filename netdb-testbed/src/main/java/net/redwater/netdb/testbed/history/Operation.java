@@ -1,6 +1,7 @@
 package net.redwater.netdb.testbed.history;
 
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.testbed.trace.LatencyParts;
 
 /**
  * One lookup or publish.
@@ -11,6 +12,7 @@ import net.redwater.netdb.core.client.OperationResult;
  * @param bodyChecksum the CRC-32C of the body that was published or found, or 0
  * @param clockOffsetMillis the router's clock minus the host's at {@code endMicros}
  * @param message the reason of a failure, or empty
+ * @param latencyParts the causes of the time from {@code scheduledMicros} to {@code endMicros}, as far as they are known
  */
 public record Operation(
         int routerIndex,
@@ -23,10 +25,39 @@ public record Operation(
         long expiresAtMillis,
         int bodyChecksum,
         long clockOffsetMillis,
-        String message) {
+        String message,
+        LatencyParts latencyParts) {
 
     /** Every call has to end within this time (R6). */
     public static final long DEADLINE_MICROS = 10_000_000;
+
+    /** Creates an operation that was not traced. */
+    public Operation(
+            int routerIndex,
+            KeyId key,
+            long scheduledMicros,
+            long startMicros,
+            long endMicros,
+            Outcome outcome,
+            long version,
+            long expiresAtMillis,
+            int bodyChecksum,
+            long clockOffsetMillis,
+            String message) {
+        this(
+                routerIndex,
+                key,
+                scheduledMicros,
+                startMicros,
+                endMicros,
+                outcome,
+                version,
+                expiresAtMillis,
+                bodyChecksum,
+                clockOffsetMillis,
+                message,
+                LatencyParts.NONE);
+    }
 
     public boolean isFound() {
         return outcome.getStatus() == OperationResult.Status.FOUND;

@@ -3,8 +3,9 @@ package net.redwater.netdb.testbed.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import net.redwater.netdb.testbed.trace.LatencyParts;
 
-/** A sequence of operations at about 25 bytes each. Times are stored as differences, which keeps the varints short. */
+/** A sequence of operations at about 40 bytes each. Times are stored as differences, which keeps the varints short. */
 final class OperationLog {
     private final VarintLog log = new VarintLog();
     private final Decoder exportDecoder = new Decoder(log);
@@ -38,6 +39,7 @@ final class OperationLog {
                 .append(operation.clockOffsetMillis())
                 .append(operation.message().length());
         operation.message().chars().forEach(log::append);
+        operation.latencyParts().write(log::append);
         previousRouterIndex = operation.routerIndex();
         previousScheduledMicros = operation.scheduledMicros();
     }
@@ -94,7 +96,8 @@ final class OperationLog {
                     swapZero(cursor.read() + startMillis, startMillis),
                     (int) cursor.read(),
                     cursor.read(),
-                    readMessage());
+                    readMessage(),
+                    LatencyParts.read(() -> (int) cursor.read()));
         }
 
         private String readMessage() {

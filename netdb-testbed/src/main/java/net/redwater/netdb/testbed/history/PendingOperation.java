@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.history;
 
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.wire.Checksums;
+import net.redwater.netdb.testbed.trace.PathTracer;
 
 /** An operation that has started and has no result yet. */
 final class PendingOperation {
@@ -47,7 +48,12 @@ final class PendingOperation {
         return nowMicros - startMicros > Operation.DEADLINE_MICROS;
     }
 
-    Operation toOperation(Outcome outcome, long endMicros, long clockOffsetMillis) {
+    void startTrace(PathTracer tracer) {
+        tracer.startCall(scheduledMicros, startMicros);
+    }
+
+    /** Takes the latency's parts from the task that {@code tracer} is running, if this operation has caused it. */
+    Operation toOperation(Outcome outcome, long endMicros, long clockOffsetMillis, PathTracer tracer) {
         return new Operation(
                 routerIndex,
                 key,
@@ -59,6 +65,7 @@ final class PendingOperation {
                 expiresAtMillis,
                 bodyChecksum,
                 clockOffsetMillis,
-                message);
+                message,
+                tracer.findParts(scheduledMicros, endMicros));
     }
 }

@@ -21,6 +21,7 @@ import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testbed.trace.PathTracer;
 import org.jspecify.annotations.Nullable;
 
 /** The history of one router, kept across its restarts. Only the router's thread may record. */
@@ -37,6 +38,7 @@ public final class RouterRecorder implements NodeObserver {
     private final TrafficLog trafficLog;
     private final TrafficMonitor trafficMonitor;
     private final AnonymityMonitor anonymityMonitor;
+    private final PathTracer tracer;
     private LongSupplier wallClockMillis;
     private int messageCount;
     private boolean exported;
@@ -48,6 +50,7 @@ public final class RouterRecorder implements NodeObserver {
         trafficLog = new TrafficLog(clockMicros);
         trafficMonitor = new TrafficMonitor(trafficLog);
         anonymityMonitor = new AnonymityMonitor(clockMicros);
+        tracer = new PathTracer(routerIndex, clockMicros);
         wallClockMillis = () -> clockMicros.getAsLong() / 1000;
     }
 
@@ -101,6 +104,11 @@ public final class RouterRecorder implements NodeObserver {
     }
 
     @Override
+    public PathTracer getTracer() {
+        return tracer;
+    }
+
+    @Override
     public void recordReceived(Endpoint source, byte[] datagram) {
         trafficMonitor.handleReceived(source, datagram);
         anonymityMonitor.handleReceived(datagram);
@@ -109,6 +117,7 @@ public final class RouterRecorder implements NodeObserver {
     /** Records the start of a lookup, and returns the callback that records its result. */
     public Consumer<OperationResult> beginLookup(KeyId key, long scheduledMicros) {
         PendingOperation lookup = beginOperation(lookups, key, scheduledMicros);
+        lookup.startTrace(tracer);
         return anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(lookup, result));
     }
 
@@ -122,6 +131,7 @@ public final class RouterRecorder implements NodeObserver {
             RecordBody body,
             BiConsumer<VersionListener, Consumer<OperationResult>> publish) {
         PendingOperation operation = beginOperation(publishes, key, scheduledMicros);
+        operation.startTrace(tracer);
         operation.setBody(body.encode());
         publish.accept(
                 (version, expiresAtMillis) -> recordVersion(operation, version, expiresAtMillis),
@@ -308,6 +318,6 @@ public final class RouterRecorder implements NodeObserver {
 
     private Operation completeOperation(PendingOperation operation, Outcome outcome) {
         long nowMicros = clockMicros.getAsLong();
-        return operation.toOperation(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000);
+        return operation.toOperation(outcome, nowMicros, wallClockMillis.getAsLong() - nowMicros / 1000, tracer);
     }
 }

@@ -44,7 +44,12 @@ public final class RouterLink {
                 || model.isPartitioned(routerIndex, destinationIndex, nowMicros)) {
             return DROPPED;
         }
-        return queueMicros + model.getOneWayDelayMicros(routerIndex, destinationIndex);
+        return queueMicros + getLinkDelayMicros(destinationIndex);
+    }
+
+    /** Returns the delay of a datagram to {@code destinationIndex} that does not queue. */
+    public long getLinkDelayMicros(int destinationIndex) {
+        return model.getOneWayDelayMicros(routerIndex, destinationIndex);
     }
 
     /** Returns whether a datagram that arrives now from {@code sourceIndex} passes this router's NAT, if it has one. */

@@ -23,9 +23,10 @@ public final class Workload {
     private final RateSchedule lookupRate;
     private final RateSchedule publishRate;
     private final double[] cumulativeWeights;
+    private final LoadSettings load;
 
     Workload(Scenario scenario, Population population) {
-        LoadSettings load = scenario.load();
+        load = scenario.load();
         loadEvents = scenario.getEvents(ScenarioEvent.Load.class);
         flashCrowds = scenario.getEvents(ScenarioEvent.FlashCrowd.class);
         NavigableMap<Long, Integer> sourceCounts = countLookupSources(population);
@@ -70,6 +71,25 @@ public final class Workload {
         return Math.max(
                 concentration * getFactor(millis, ScenarioEvent.Load::lookupFactor),
                 getFactor(millis, ScenarioEvent.Load::publishFactor));
+    }
+
+    /** Returns the lookups per second that the service {@code serviceIndex} gets at {@code millis}, from all routers. */
+    public double computeServiceLookupRate(int serviceIndex, long millis) {
+        double ownCrowdShare = 0;
+        double ordinaryShare = 1;
+        for (ScenarioEvent.FlashCrowd crowd : flashCrowds) {
+            if (crowd.interval().contains(millis)) {
+                ordinaryShare -= crowd.percent() / 100;
+                ownCrowdShare += crowd.targetRank() - 1 == serviceIndex ? crowd.percent() / 100 : 0;
+            }
+        }
+        double weight = cumulativeWeights[serviceIndex] - (serviceIndex == 0 ? 0 : cumulativeWeights[serviceIndex - 1]);
+        double serviceShare = (1 - (load.routerLookupPercent() + load.missingKeyPercent()) / 100)
+                * weight
+                / cumulativeWeights[cumulativeWeights.length - 1];
+        return load.lookupsPerSecond()
+                * getFactor(millis, ScenarioEvent.Load::lookupFactor)
+                * (ownCrowdShare + Math.max(0, ordinaryShare) * serviceShare);
     }
 
     /** Returns the index of a service, by popularity. */

@@ -30,8 +30,14 @@ public final class OperationStatistics {
         if (!outcome.isFailure() && !outcome.isConfirmed()) {
             unconfirmedCount++;
         }
+        latency.addLatency(getCountedMicros(operation));
+    }
+
+    /** Returns the latency with which {@code operation} counts. */
+    static long getCountedMicros(Operation operation) {
+        Status status = operation.outcome().getStatus();
         long minMicros = status == Status.BUSY || status == Status.UNAVAILABLE ? FAILURE_LATENCY_MICROS : 0;
-        latency.addLatency(Math.max(minMicros, operation.endMicros() - operation.scheduledMicros()));
+        return Math.max(minMicros, operation.endMicros() - operation.scheduledMicros());
     }
 
     void addAll(OperationStatistics other) {

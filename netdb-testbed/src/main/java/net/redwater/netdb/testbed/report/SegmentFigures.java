@@ -27,7 +27,9 @@ final class SegmentFigures {
             putOperations(node.put("length_s", seconds), segment, seconds);
             putWork(node, segment, (long) seconds * run.routerCount());
             node.put("datagrams_per_added_success", computeMarginalDatagrams(results, index));
+            segment.getBreakdown().writeTo(node);
         }
+        total.getBreakdown().writeTo(root);
         ObjectNode cost = root.withObjectProperty("cost");
         putWork(cost, total, (long) measurement.durationSeconds() * run.routerCount());
         long storeDatagramCount = Stream.of(RequestType.STORE, RequestType.FLOOD)

@@ -6,6 +6,8 @@ import java.util.Map;
 import net.redwater.netdb.core.client.OperationResult.Status;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.WorkCounter;
+import net.redwater.netdb.testbed.trace.LatencyBreakdown;
+import net.redwater.netdb.testbed.trace.LatencyPart;
 
 /** The work done between two consecutive event times, and the operations that were scheduled to start between them. */
 public final class SegmentStatistics {
@@ -16,6 +18,7 @@ public final class SegmentStatistics {
     private final Map<Status, Long> publishCounts = new EnumMap<>(Status.class);
     private final LatencyHistogram successLatency = new LatencyHistogram(SIGNIFICANT_DIGITS);
     private final LatencyHistogram busyLatency = new LatencyHistogram(SIGNIFICANT_DIGITS);
+    private final LatencyBreakdown breakdown = new LatencyBreakdown();
     private final long[] workCounts = new long[WorkCounter.ALL.size()];
     private long datagramCount;
     private long lapseCount;
@@ -37,6 +40,15 @@ public final class SegmentStatistics {
     /** Adds the publish of a service. */
     public void addPublish(Operation publish) {
         publishCounts.merge(publish.outcome().getStatus(), 1L, Long::sum);
+    }
+
+    public void addLatencyParts(LatencyBreakdown.Kind kind, Operation operation) {
+        long countedMicros = OperationStatistics.getCountedMicros(operation);
+        long penaltyMicros = countedMicros - (operation.endMicros() - operation.scheduledMicros());
+        breakdown
+                .getHistogram(kind)
+                .addOperation(
+                        countedMicros, operation.latencyParts().addMicros(LatencyPart.FAILURE_PENALTY, penaltyMicros));
     }
 
     public void addDatagrams(long count) {
@@ -66,6 +78,7 @@ public final class SegmentStatistics {
         other.publishCounts.forEach((status, count) -> publishCounts.merge(status, count, Long::sum));
         successLatency.addAll(other.successLatency);
         busyLatency.addAll(other.busyLatency);
+        breakdown.addAll(other.breakdown);
         Arrays.setAll(workCounts, index -> workCounts[index] + other.workCounts[index]);
         datagramCount += other.datagramCount;
         lapseCount += other.lapseCount;
@@ -99,6 +112,10 @@ public final class SegmentStatistics {
 
     LatencyHistogram getBusyLatency() {
         return busyLatency;
+    }
+
+    LatencyBreakdown getBreakdown() {
+        return breakdown;
     }
 
     long getWorkCount(WorkCounter counter) {

@@ -126,7 +126,12 @@ final class SimulatedProcessor {
     /** Charges a datagram, and returns the microseconds until it leaves, which include the running task's work so far. */
     long sendDatagram() {
         chargeWork(settings.datagramMicros());
-        return Math.max(0, busyUntilMicros - process.getNowMicros()) + (settings.linkTimers() ? lagMicros : 0);
+        return Math.max(0, busyUntilMicros - process.getNowMicros()) + getLinkTimerLagMicros();
+    }
+
+    /** Returns how late the timer would run with which a host on sockets applies a link's delay. */
+    long getLinkTimerLagMicros() {
+        return settings.linkTimers() ? lagMicros : 0;
     }
 
     /** Returns the cost of {@code operation} in X25519 agreements, as measured with the production libraries. */

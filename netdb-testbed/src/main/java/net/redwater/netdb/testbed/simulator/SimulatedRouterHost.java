@@ -9,6 +9,9 @@ import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.testbed.driver.RouterHost;
 import net.redwater.netdb.testbed.engine.Event;
 import net.redwater.netdb.testbed.engine.LogicalProcess;
+import net.redwater.netdb.testbed.trace.CausalPath;
+import net.redwater.netdb.testbed.trace.LatencyPart;
+import org.jspecify.annotations.Nullable;
 
 /** One router's machine, as a logical process of the event engine. */
 final class SimulatedRouterHost implements RouterHost {
@@ -20,7 +23,7 @@ final class SimulatedRouterHost implements RouterHost {
     private final CryptoSuite crypto;
     private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
     private final SimulatedProcessor.SocketBuffer socketBuffer = new SimulatedProcessor.SocketBuffer();
-    private DatagramReceiver receiver = (sourceIndex, datagram) -> {};
+    private DatagramReceiver receiver = (sourceIndex, datagram, path) -> {};
 
     SimulatedRouterHost(
             SimulatedHost network,
@@ -70,7 +73,7 @@ final class SimulatedRouterHost implements RouterHost {
     }
 
     @Override
-    public void send(int destinationIndex, byte[] datagram, long delayMicros) {
+    public void send(int destinationIndex, byte[] datagram, long delayMicros, @Nullable CausalPath path) {
         if (datagram.length > Transport.MAX_DATAGRAM_BYTES) {
             throw new IllegalStateException("router " + routerIndex + " sent a datagram of " + datagram.length
                     + " bytes, expected at most " + Transport.MAX_DATAGRAM_BYTES);
@@ -79,11 +82,18 @@ final class SimulatedRouterHost implements RouterHost {
         if (network.isLinkMissing(routerIndex, destinationIndex)) {
             return;
         }
+        long transitMicros = Math.max(0, SimulatedHost.MIN_DELAY_MICROS - delayMicros);
+        long lagMicros = processor.getLinkTimerLagMicros();
+        CausalPath arrivalPath = path == null
+                ? null
+                : path.addMicros(LatencyPart.COMPUTATION, lateMicros - lagMicros)
+                        .addMicros(LatencyPart.LATE_TIMERS, lagMicros)
+                        .addMicros(LatencyPart.NETWORK_TRANSIT, transitMicros);
         // Receivers decrypt in place, while senders keep their array for retransmission.
         process.sendEvent(
                 network.getProcessorIndex(destinationIndex),
-                lateMicros + Math.max(delayMicros, SimulatedHost.MIN_DELAY_MICROS),
-                new DatagramEvent(network, routerIndex, destinationIndex, datagram.clone()));
+                lateMicros + delayMicros + transitMicros,
+                new DatagramEvent(network, routerIndex, destinationIndex, datagram.clone(), arrivalPath));
     }
 
     @Override
@@ -111,19 +121,34 @@ final class SimulatedRouterHost implements RouterHost {
         private final int sourceIndex;
         private final int destinationIndex;
         private final byte[] datagram;
+        private final @Nullable CausalPath path;
 
-        DatagramEvent(SimulatedHost network, int sourceIndex, int destinationIndex, byte[] datagram) {
+        DatagramEvent(
+                SimulatedHost network,
+                int sourceIndex,
+                int destinationIndex,
+                byte[] datagram,
+                @Nullable CausalPath path) {
             this.network = network;
             this.sourceIndex = sourceIndex;
             this.destinationIndex = destinationIndex;
             this.datagram = datagram;
+            this.path = path;
         }
 
         @Override
         protected void run() {
             SimulatedRouterHost destination = network.getRouterHost(destinationIndex);
+            long arrivalMicros = destination.getTimeMicros();
             destination.processor.receiveDatagram(
-                    destination.socketBuffer, () -> destination.receiver.handleDatagram(sourceIndex, datagram));
+                    destination.socketBuffer,
+                    () -> destination.receiver.handleDatagram(
+                            sourceIndex,
+                            datagram,
+                            path == null
+                                    ? null
+                                    : path.addMicros(
+                                            LatencyPart.HOST_QUEUE, destination.getTimeMicros() - arrivalMicros)));
         }
     }
 }

@@ -11,6 +11,10 @@ import net.redwater.netdb.router.runtime.UdpSocket;
 import net.redwater.netdb.router.storage.SqliteDatabase;
 import net.redwater.netdb.testbed.driver.RouterHost;
 import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.trace.CausalPath;
+import net.redwater.netdb.testbed.trace.LatencyPart;
+import net.redwater.netdb.testbed.trace.PathTrailer;
+import org.jspecify.annotations.Nullable;
 
 /** One router's socket, and its namespaces in a database, on an event loop that it shares with other routers. */
 final class SocketRouterHost implements RouterHost {
@@ -36,10 +40,12 @@ final class SocketRouterHost implements RouterHost {
 
     @Override
     public void start(DatagramReceiver receiver, Runnable firstTask) {
-        socket.setReceiver((source, datagram) -> {
+        socket.setTrailerLimit(PathTrailer.MAX_BYTES);
+        socket.setReceiver((source, packet) -> {
             int sourceIndex = plan.findRouterIndex(source);
-            if (sourceIndex >= 0) {
-                receiver.handleDatagram(sourceIndex, datagram);
+            PathTrailer.Arrival arrival = sourceIndex < 0 ? null : PathTrailer.removeTrailer(packet, getTimeMicros());
+            if (arrival != null) {
+                receiver.handleDatagram(sourceIndex, arrival.datagram(), arrival.path());
             }
         });
         scheduler.execute(firstTask);
@@ -81,15 +87,22 @@ final class SocketRouterHost implements RouterHost {
     }
 
     @Override
-    public void send(int destinationIndex, byte[] datagram, long delayMicros) {
+    public void send(int destinationIndex, byte[] datagram, long delayMicros, @Nullable CausalPath path) {
         Endpoint destination = plan.getEndpoint(destinationIndex);
+        long nowMicros = getTimeMicros();
         if (delayMicros == 0) {
-            socket.send(destination, datagram);
-        } else {
-            scheduleAt(
-                    clock.computeSendTimeMicros(getTimeMicros(), delayMicros),
-                    () -> socket.send(destination, datagram));
+            socket.send(destination, PathTrailer.appendTrailer(datagram, path, nowMicros));
+            return;
         }
+        long dueMicros = clock.computeSendTimeMicros(nowMicros, delayMicros);
+        CausalPath duePath =
+                path == null ? null : path.addMicros(LatencyPart.LINK_DELAY, dueMicros - nowMicros - delayMicros);
+        scheduleAt(dueMicros, () -> {
+            long sendMicros = getTimeMicros();
+            CausalPath sentPath =
+                    duePath == null ? null : duePath.addMicros(LatencyPart.LATE_TIMERS, sendMicros - dueMicros);
+            socket.send(destination, PathTrailer.appendTrailer(datagram, sentPath, sendMicros));
+        });
     }
 
     @Override

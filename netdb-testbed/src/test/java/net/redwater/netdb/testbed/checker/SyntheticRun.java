@@ -300,7 +300,8 @@ final class SyntheticRun {
                         new OfferedLoad(
                                 new Period(toMicros(0), toMicros(1000)),
                                 timeMicros -> surge.contains(timeMicros) ? surgeFactor : 1,
-                                routerIndex -> UPLINK_BYTES_PER_SECOND),
+                                routerIndex -> UPLINK_BYTES_PER_SECOND,
+                                lookup -> false),
                         new Measurement(toMicros(0), 1000, clockAllowanceMicros, targets))
                 .checkHost(host);
     }
