@@ -17,6 +17,11 @@ final class GroundTruth {
     private final Topology topology;
     private final KeySpace keySpace;
     private final ClockBounds clockBounds;
+    private final List<RouterTimeline> floodfillTimelines;
+
+    /** Each failed call asks whether most clocks were wrong, which must not cost a pass over all routers. */
+    private final List<RouterTimeline> wrongClockFloodfills;
+
     private final FloodfillTrie floodfills;
     private final FloodfillTrie seniors;
     private final RemovalEstimator estimator;
@@ -38,6 +43,11 @@ final class GroundTruth {
                         .withRemovals(estimator.estimateRemovals(router)))
                 .toList();
         this.keySpace = keySpace;
+        floodfillTimelines =
+                this.routers.stream().filter(RouterTimeline::isFloodfill).toList();
+        wrongClockFloodfills = floodfillTimelines.stream()
+                .filter(floodfill -> floodfill.hasFault(fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK))
+                .toList();
         floodfills = new FloodfillTrie(this.routers);
         seniors = new FloodfillTrie(SeniorityEstimator.estimateSeniors(this.routers));
         for (Operation publish : publishes.publishes()) {
@@ -71,15 +81,12 @@ final class GroundTruth {
     boolean sharesMajorityClockError(Operation operation) {
         Predicate<FaultInterval> isWrongClock = fault -> fault.kind() == FaultInterval.Kind.WRONG_CLOCK
                 && fault.overlaps(operation.startMicros(), operation.endMicros());
-        return getRouter(operation.routerIndex()).hasFault(isWrongClock.and(step -> {
-            List<RouterTimeline> table = getListedFloodfills(operation.startMicros());
-            long sharingCount = table.stream()
-                    .filter(floodfill -> floodfill.hasFault(
-                            isWrongClock.and(other -> Math.abs(other.clockStepMillis() - step.clockStepMillis())
-                                    <= clockBounds.getMaxSkewMillis())))
-                    .count();
-            return 2 * sharingCount >= table.size();
-        }));
+        return getRouter(operation.routerIndex())
+                .hasFault(isWrongClock.and(step -> areHalfOfClocksWrong(
+                        operation.startMicros(),
+                        floodfill -> floodfill.hasFault(
+                                isWrongClock.and(other -> Math.abs(other.clockStepMillis() - step.clockStepMillis())
+                                        <= clockBounds.getMaxSkewMillis())))));
     }
 
     /** Returns whether the reader must refuse {@code lookup}, because it started on a time by which the key is in a later epoch. */
@@ -131,13 +138,11 @@ final class GroundTruth {
         long minStepMillis = Math.max(
                 (lookup.startMicros() - publish.endMicros()) / 1000 - clockBounds.maxRetentionMillis(),
                 (lookup.startMicros() / 1000 - clockBounds.usualErrorMillis() - publish.expiresAtMillis()) / 2);
-        List<RouterTimeline> table = getListedFloodfills(publish.startMicros());
-        long rewoundCount = table.stream()
-                .filter(floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
+        return areHalfOfClocksWrong(
+                publish.startMicros(),
+                floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
                         && -step.clockStepMillis() > Math.max(0, minStepMillis)
-                        && step.overlaps(publish.startMicros(), publish.endMicros())))
-                .count();
-        return 2 * rewoundCount >= table.size();
+                        && step.overlaps(publish.startMicros(), publish.endMicros())));
     }
 
     /** Returns whether half of the floodfills that could verify the clock after {@code suspend} were suspended or down during it. */
@@ -188,14 +193,14 @@ final class GroundTruth {
             return false;
         }
         long processStartMicros = getProcessStartMicros(router, startMicros);
-        if (processStartMicros == 0) {
+        if (processStartMicros == 0 || wrongClockFloodfills.isEmpty()) {
             return true;
         }
         int tableSize = 0;
         int wrongCount = 0;
         int rightCount = 0;
         int verifiedCount = 0;
-        for (RouterTimeline floodfill : routers) {
+        for (RouterTimeline floodfill : floodfillTimelines) {
             if (!floodfill.isListedAt(processStartMicros)) {
                 continue;
             }
@@ -263,18 +268,25 @@ final class GroundTruth {
     }
 
     List<RouterTimeline> getListedFloodfills(long timeMicros) {
-        return getRouters().stream()
+        return floodfillTimelines.stream()
                 .filter(router -> router.isListedAt(timeMicros))
                 .toList();
     }
 
     boolean hasMajorityClockError(long startMicros, long endMicros) {
-        List<RouterTimeline> table = getListedFloodfills(startMicros);
-        return 2
-                        * table.stream()
-                                .filter(floodfill -> floodfill.hasWrongClock(startMicros, endMicros))
-                                .count()
-                >= table.size();
+        return areHalfOfClocksWrong(startMicros, floodfill -> floodfill.hasWrongClock(startMicros, endMicros));
+    }
+
+    /** Returns whether half of the table of {@code timeMicros} match {@code isWrong}, which must imply a wrong clock. */
+    private boolean areHalfOfClocksWrong(long timeMicros, Predicate<RouterTimeline> isWrong) {
+        Predicate<RouterTimeline> isListed = floodfill -> floodfill.isListedAt(timeMicros);
+        long maxTableSize =
+                2 * wrongClockFloodfills.stream().filter(isListed.and(isWrong)).count();
+        return floodfillTimelines.stream()
+                        .filter(isListed)
+                        .limit(maxTableSize + 1)
+                        .count()
+                <= maxTableSize;
     }
 
     /** Returns whether a majority's clock error may have dated the record of {@code publish} beyond the skew after {@code wallMillis}. */
@@ -309,15 +321,13 @@ final class GroundTruth {
         if (fault.kind() != FaultInterval.Kind.WRONG_CLOCK || fault.untilMicros() > publish.startMicros()) {
             return false;
         }
-        List<RouterTimeline> table = getListedFloodfills(fault.untilMicros());
-        long aheadCount = table.stream()
-                .filter(floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
+        return areHalfOfClocksWrong(
+                fault.untilMicros(),
+                floodfill -> floodfill.hasFault(step -> step.kind() == FaultInterval.Kind.WRONG_CLOCK
                         && step.clockStepMillis() > 0
                         && step.fromMicros() <= fault.untilMicros() + FaultInterval.RECOVERY_MICROS
                         && step.untilMicros() > fault.untilMicros()
-                        && step.overlaps(publish.startMicros(), publish.startMicros())))
-                .count();
-        return 2 * aheadCount >= table.size();
+                        && step.overlaps(publish.startMicros(), publish.startMicros())));
     }
 
     /** Returns whether the publisher's and the reader's clock errors, each within the skew, date the record beyond it for that reader. */

@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.plan;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Population {
     private final long measuredStartMillis;
     private final List<PlannedRouter> routers = new ArrayList<>();
     private final Map<Integer, List<Fault>> faultsByRouter = new HashMap<>();
+    private final BitSet departedIndexes = new BitSet();
 
     /** Creates the initial routers: floodfills first, then relays, then firewalled routers. */
     Population(Scenario scenario, long measuredStartMillis) {
@@ -74,6 +76,9 @@ final class Population {
         faultsByRouter
                 .computeIfAbsent(fault.routerIndex(), unused -> new ArrayList<>())
                 .add(fault);
+        if (fault.isDeparture()) {
+            departedIndexes.set(fault.routerIndex());
+        }
     }
 
     /** Makes a router quit at {@code millis}, unless that is {@link Interval#NEVER}. */
@@ -110,7 +115,7 @@ final class Population {
     /** Returns the routers of {@code role} that were added so far and have not quit. Sybils belong to no role. */
     List<PlannedRouter> findMembers(Role role) {
         return routers.stream()
-                .filter(router -> router.hasRole(role) && !router.isSybil() && !hasFault(router, Fault::isDeparture))
+                .filter(router -> router.hasRole(role) && !router.isSybil() && !departedIndexes.get(router.index()))
                 .toList();
     }
 }
