@@ -3,7 +3,6 @@ package net.redwater.netdb.cli.scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import net.redwater.netdb.testbed.driver.RunResult;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.socket.LoopbackRun;
 import picocli.CommandLine.Command;
@@ -24,9 +23,9 @@ final class ScenarioRunCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Scenario scenario = scenarioOptions.readScenario();
         Path outputDirectory = output.createDirectory();
-        RunResult result =
+        LoopbackRun.Result result =
                 LoopbackRun.runScenario(scenario, threads.getThreadCount(), outputDirectory, output::printProgress);
-        output.writeCounters(result.counters());
-        return output.writeReport(result.createReport("sockets", "real"));
+        output.writeCounters(result.run().counters());
+        return output.writeReport(result.createReport());
     }
 }

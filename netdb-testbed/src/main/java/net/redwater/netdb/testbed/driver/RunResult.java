@@ -13,9 +13,13 @@ import net.redwater.netdb.testbed.report.Report;
  * @param counters the sums of the routers' own counters over the whole run; for diagnosis, unseen by the checker
  */
 public record RunResult(Plan plan, long measuredStartMicros, HostHistory history, SortedMap<String, Long> counters) {
-    /** Checks a run whose routers were all on this host. The arguments are copied into the report. */
+    /** Returns the report of {@link #checkHistory}, into which the arguments are copied. */
     public Report createReport(String mode, String crypto) {
-        PartialReport part = HistoryChecker.checkHistory(plan, measuredStartMicros, history, history.getPublishes(), 0);
-        return Report.create(plan, part, mode, crypto);
+        return Report.create(plan, checkHistory(), mode, crypto);
+    }
+
+    /** Checks a run whose routers were all on this host. */
+    public PartialReport checkHistory() {
+        return HistoryChecker.checkHistory(plan, measuredStartMicros, history, history.getPublishes(), 0);
     }
 }

@@ -22,7 +22,7 @@ public record WorkCounter(int index, String group, String name) {
     private static final List<WorkCounter> REGISTRY = new ArrayList<>();
 
     static final Function<DatagramType, WorkCounter> DATAGRAMS = registerGroup("datagrams", DatagramType.class);
-    static final Function<RequestType, WorkCounter> QUERIES = registerGroup("queries", RequestType.class);
+    public static final Function<RequestType, WorkCounter> QUERIES = registerGroup("queries", RequestType.class);
     static final Function<RequestType, WorkCounter> REPLIES = registerGroup("replies", RequestType.class);
 
     /** The datagrams that request and carry attachments and uploads. */

@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.testbed.checker.HistoryChecker;
@@ -22,9 +25,11 @@ import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.ProcessorSample;
 import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.report.HostProfile;
 import net.redwater.netdb.testbed.report.PartialReport;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.socket.SocketHost;
+import net.redwater.netdb.testbed.telemetry.HostTelemetry;
 import org.jspecify.annotations.Nullable;
 
 /** One host's share of a run. Its databases and history are in a data directory, where they outlive the process. */
@@ -32,6 +37,7 @@ public final class HostRun {
     // The first byte of each frame after the RunIdentity.
     private static final int INCREMENT_FRAME = 1;
     private static final int CPU_TIME_FRAME = 2;
+    private static final int TELEMETRY_FRAME = 3;
 
     private final Scenario scenario;
     private final List<Long> sybilNonces;
@@ -110,12 +116,24 @@ public final class HostRun {
         if (faultsFile != null) {
             ExternalFaultsFile.read(faultsFile, plan, identity).forEach(plan::declareExternalEvent);
         }
-        return HistoryChecker.checkHistory(
+        deriveAllKeys(plan);
+        HostHistory history = importHistory(frames);
+        PartialReport part = HistoryChecker.checkHistory(
                 plan,
                 RunTimeline.ofFixedSetup(plan).measuredStartMicros(),
-                importHistory(frames),
+                history,
                 publishes,
                 clockAllowance.toMillis() * 1000);
+        HostProfile.addToReport(part, identity.hostIndex(), plan, history, importTelemetry(frames));
+        return part;
+    }
+
+    /** Fills the plan's caches on all cores. On the checker's thread, these derivations would take half of its time. */
+    private static void deriveAllKeys(Plan plan) {
+        IntStream.range(0, plan.getRouters().size()).parallel().forEach(plan::getRouterKey);
+        IntStream.range(0, plan.getScenario().network().serviceCount())
+                .parallel()
+                .forEach(plan::getServiceAddress);
     }
 
     private void driveRouters(SocketHost host, FrameLog log, Consumer<String> progress) throws IOException {
@@ -123,12 +141,12 @@ public final class HostRun {
         CounterLog counterLog = new CounterLog(
                 dataDirectory.resolve("counters.log"), driver.getMetricsByRouterIndex(), host::getExecutor);
         driver.setCheckpoint(current -> {
-            saveIncrements(current, host::getExecutor, log);
+            saveIncrements(current, host.drainTelemetry(), host::getExecutor, log);
             counterLog.appendIfDue((host.getTimeMicros() - Plan.START_MICROS) / 1_000_000);
         });
         HostHistory history = driver.run().history();
         history.finishRecording();
-        saveIncrements(history, routerIndex -> Runnable::run, log);
+        saveIncrements(history, host.drainTelemetry(), routerIndex -> Runnable::run, log);
         ByteWriter frame = new ByteWriter()
                 .writeU8(CPU_TIME_FRAME)
                 .writeLong(history.getCpuMicros())
@@ -137,18 +155,21 @@ public final class HostRun {
         log.appendFrames(List.of(frame.toByteArray()));
     }
 
-    private static void saveIncrements(HostHistory history, IntFunction<Executor> routerThreads, FrameLog log) {
+    private static void saveIncrements(
+            HostHistory history, HostTelemetry telemetry, IntFunction<Executor> routerThreads, FrameLog log) {
         List<CompletableFuture<byte[]>> increments = history.getRecorders().stream()
                 .map(recorder -> CompletableFuture.supplyAsync(
                         recorder::exportIncrement, routerThreads.apply(recorder.getRouterIndex())))
                 .toList();
+        ByteWriter telemetryFrame = new ByteWriter().writeU8(TELEMETRY_FRAME);
+        telemetry.encode(telemetryFrame);
+        List<byte[]> frames = new ArrayList<>(List.of(telemetryFrame.toByteArray()));
+        increments.forEach(increment -> frames.add(new ByteWriter()
+                .writeU8(INCREMENT_FRAME)
+                .writeBytes(increment.join())
+                .toByteArray()));
         try {
-            log.appendFrames(increments.stream()
-                    .map(increment -> new ByteWriter()
-                            .writeU8(INCREMENT_FRAME)
-                            .writeBytes(increment.join())
-                            .toByteArray())
-                    .toList());
+            log.appendFrames(frames);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -156,17 +177,26 @@ public final class HostRun {
 
     private static HostHistory importHistory(List<byte[]> frames) {
         HostHistory history = new HostHistory(() -> 0);
-        for (byte[] frame : frames.subList(1, frames.size())) {
-            ByteReader reader = new ByteReader(frame);
-            if (reader.readU8() == CPU_TIME_FRAME) {
-                history.setCpuMicros(reader.readLong());
-                for (long count = reader.readLong(); count > 0; count--) {
-                    history.addProcessorSample(ProcessorSample.decode(reader));
-                }
-            } else {
-                history.importIncrement(reader.readRemainingBytes());
+        streamFrames(frames, INCREMENT_FRAME).forEach(reader -> history.importIncrement(reader.readRemainingBytes()));
+        streamFrames(frames, CPU_TIME_FRAME).forEach(reader -> {
+            history.setCpuMicros(reader.readLong());
+            for (long count = reader.readLong(); count > 0; count--) {
+                history.addProcessorSample(ProcessorSample.decode(reader));
             }
-        }
+        });
         return history;
+    }
+
+    private static HostTelemetry importTelemetry(List<byte[]> frames) {
+        return HostTelemetry.merge(
+                streamFrames(frames, TELEMETRY_FRAME).map(HostTelemetry::decode).toList());
+    }
+
+    /** Returns a reader, positioned after the first byte, for each frame of {@code frameType}. */
+    private static Stream<ByteReader> streamFrames(List<byte[]> frames, int frameType) {
+        return frames.stream()
+                .skip(1)
+                .filter(frame -> frame[0] == frameType)
+                .map(frame -> new ByteReader(frame).skip(1));
     }
 }

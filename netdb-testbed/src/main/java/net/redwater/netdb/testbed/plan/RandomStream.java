@@ -14,7 +14,8 @@ public enum RandomStream {
     LOOKUPS,
     PUBLISHES,
     MISBEHAVIOR,
-    RETIRED_KEYS;
+    RETIRED_KEYS,
+    ECHOES;
 
     /** Creates this stream's generator for the router, service or event at {@code index}. */
     public SplittableRandom createGenerator(Scenario scenario, long index) {

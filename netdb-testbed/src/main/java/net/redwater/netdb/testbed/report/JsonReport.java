@@ -44,6 +44,7 @@ final class JsonReport {
         results.targets().forEach(target -> putTarget(targets.addObject(), target));
         CostFigures.putAll(root, results);
         SegmentFigures.putAll(root, run, results);
+        MachineFigures.putAll(root, results);
         putExamples(root.putObject("examples"), results.findings());
         ArrayNode steps = root.putArray("timeline");
         timeline.getSteps().forEach(step -> putStep(steps.addObject(), step));

@@ -23,12 +23,14 @@ import java.util.zip.GZIPOutputStream;
  * The checked results of one or more hosts, in a form that merges without loss. The checker fills the mutable
  * components. The file is gzipped JSON, meant only for the build that wrote it.
  *
+ * @param hostFigures empty in the simulator
  * @param missingKeyLookups lookups of keys that nobody published, or whose record was not live and was not found
  * @param publishes the publishes of services
  */
 public record PartialReport(
         Measurement measurement,
         List<HostUsage> hosts,
+        List<HostProfile.Figures> hostFigures,
         OperationStatistics liveKeyLookups,
         OperationStatistics missingKeyLookups,
         OperationStatistics publishes,
@@ -46,6 +48,7 @@ public record PartialReport(
     public static PartialReport createEmpty(Measurement measurement) {
         return new PartialReport(
                 measurement,
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new OperationStatistics(),
                 new OperationStatistics(),
@@ -96,6 +99,7 @@ public record PartialReport(
             throw new IllegalArgumentException("partial report of " + other.hosts + " is already merged");
         }
         hosts.addAll(other.hosts);
+        hostFigures.addAll(other.hostFigures);
         liveKeyLookups.addAll(other.liveKeyLookups);
         missingKeyLookups.addAll(other.missingKeyLookups);
         publishes.addAll(other.publishes);
@@ -120,6 +124,12 @@ public record PartialReport(
         OperationStatistics sum = new OperationStatistics();
         sum.addAll(liveKeyLookups);
         sum.addAll(missingKeyLookups);
+        return sum;
+    }
+
+    SegmentStatistics sumSegments() {
+        SegmentStatistics sum = new SegmentStatistics();
+        segments.forEach(sum::addAll);
         return sum;
     }
 

@@ -16,22 +16,21 @@ final class SegmentFigures {
     /** Adds {@code segments} to {@code root}, and the totals to its {@code cost}, {@code lookups} and {@code publishes}. */
     static void putAll(ObjectNode root, RunSummary run, PartialReport results) {
         Measurement measurement = results.measurement();
-        SegmentStatistics total = new SegmentStatistics();
+        SegmentStatistics total = results.sumSegments();
         ArrayNode nodes = root.putArray("segments");
         for (int index = 0; index < results.segments().size(); index++) {
             SegmentStatistics segment = results.segments().get(index);
-            total.addAll(segment);
             ObjectNode node = nodes.addObject()
                     .put("start_s", measurement.segmentStartSeconds().get(index));
             int seconds = measurement.getSegmentSeconds(index);
             putOperations(node.put("length_s", seconds), segment, seconds);
-            putWork(node, segment, (long) seconds * run.routerCount());
+            putWork(node, segment, seconds, run.routerCount());
             node.put("datagrams_per_added_success", computeMarginalDatagrams(results, index));
             segment.getBreakdown().writeTo(node);
         }
         total.getBreakdown().writeTo(root);
         ObjectNode cost = root.withObjectProperty("cost");
-        putWork(cost, total, (long) measurement.durationSeconds() * run.routerCount());
+        putWork(cost, total, measurement.durationSeconds(), run.routerCount());
         long storeDatagramCount = Stream.of(RequestType.STORE, RequestType.FLOOD)
                 .flatMap(type -> WorkCounter.getExchangeCounters(type).stream())
                 .mapToLong(total::getWorkCount)
@@ -62,10 +61,16 @@ final class SegmentFigures {
         JsonReport.PUBLISH_STATUSES.forEach(status -> publishes.put(status.name(), segment.getPublishCount(status)));
     }
 
-    private static void putWork(ObjectNode node, SegmentStatistics segment, long routerSeconds) {
+    private static void putWork(ObjectNode node, SegmentStatistics segment, long seconds, int routerCount) {
         long successCount = segment.getSuccessCount();
         node.put("datagrams_per_success", divide(segment.getDatagramCount(), successCount))
-                .put("datagrams_per_router_second", divide(segment.getDatagramCount(), routerSeconds));
+                .put("datagrams_per_router_second", divide(segment.getDatagramCount(), seconds * routerCount))
+                .put(
+                        "datagrams_per_successful_lookup",
+                        divide(segment.getDatagramCount(), segment.getAnsweredLookupCount()))
+                .put(
+                        "membership_queries_per_second",
+                        divide(segment.getWorkCount(WorkCounter.QUERIES.apply(RequestType.MEMBERSHIP)), seconds));
         ObjectNode perSuccess = node.putObject("per_success");
         for (WorkCounter counter : WorkCounter.ALL) {
             perSuccess

@@ -19,6 +19,7 @@ public final class SegmentStatistics {
     private final LatencyHistogram successLatency = new LatencyHistogram(SIGNIFICANT_DIGITS);
     private final LatencyHistogram busyLatency = new LatencyHistogram(SIGNIFICANT_DIGITS);
     private final LatencyBreakdown breakdown = new LatencyBreakdown();
+    private final EchoStatistics echoes = new EchoStatistics();
     private final long[] workCounts = new long[WorkCounter.ALL.size()];
     private long datagramCount;
     private long lapseCount;
@@ -79,6 +80,7 @@ public final class SegmentStatistics {
         successLatency.addAll(other.successLatency);
         busyLatency.addAll(other.busyLatency);
         breakdown.addAll(other.breakdown);
+        echoes.addAll(other.echoes);
         Arrays.setAll(workCounts, index -> workCounts[index] + other.workCounts[index]);
         datagramCount += other.datagramCount;
         lapseCount += other.lapseCount;
@@ -116,6 +118,10 @@ public final class SegmentStatistics {
 
     LatencyBreakdown getBreakdown() {
         return breakdown;
+    }
+
+    EchoStatistics getEchoes() {
+        return echoes;
     }
 
     long getWorkCount(WorkCounter counter) {

@@ -32,7 +32,8 @@ final class TextSummary {
             new Column("UNAVAIL.", "/lookups_by_status/UNAVAILABLE"),
             new Column("dgrams/ok", "/datagrams_per_success"),
             new Column("saved/s", "/saved_publishes_per_second"),
-            new Column("lapses", "/lapsed_count"));
+            new Column("lapses", "/lapsed_count"),
+            new Column("member./s", "/membership_queries_per_second"));
 
     record Line(String label, String text) {}
 
@@ -61,6 +62,13 @@ final class TextSummary {
         lines.add(
                 createLine("  of successes", root.path("lookups"), "p50 {/success_p50_ms}, p99 {/success_p99_ms} ms"));
         lines.add(createLine("Latency floor", root.path("baseline_latency_ms"), "p50 {/p50}, p99 {/p99} ms"));
+        if (root.has("measured_baseline_latency_ms")) {
+            lines.add(
+                    createLine(
+                            "  measured by echoes",
+                            root.path("measured_baseline_latency_ms"),
+                            "p50 {/p50}, p99 {/p99} ms; above the link delays: mean {/excess/mean}, p99 {/excess/p99} ms; {/lost_count} of {/echo_count} lost"));
+        }
         lines.add(createLine(
                 "Worst 10 s",
                 root.at("/lookups/worst_window"),
@@ -96,6 +104,9 @@ final class TextSummary {
                         "Store traffic",
                         root.path("stores"),
                         "{/flood_bytes_per_store} bytes flooded per store, worst 10 s at {/worst_window_over_usual}x the usual rate"));
+        if (root.path("hosts").has("setup_s")) {
+            lines.addAll(createHostLines(root.path("hosts")));
+        }
         lines.add(createLine(
                 "Outside precondition",
                 root.path("outside_precondition"),
@@ -112,6 +123,29 @@ final class TextSummary {
                         .propertyStream()
                         .map(field -> field.getKey() + ": " + formatNumber(field.getValue()))
                         .collect(Collectors.joining(", "))));
+        return lines;
+    }
+
+    private static List<Line> createHostLines(JsonNode hosts) {
+        boolean isSingleHost = hosts.path("count").asInt() == 1;
+        List<Line> lines = new ArrayList<>(
+                List.of(
+                        createLine(
+                                "Hosts",
+                                hosts,
+                                isSingleHost
+                                        ? "1; setup finished at {/setup_s/all} s"
+                                        : "{/count}; setup finished on half at {/setup_s/half} s, on 90% at {/setup_s/p90} s, on all at {/setup_s/all} s (host {/setup_s/last_host})")));
+        for (HostFigure figure : HostFigure.values()) {
+            if (hosts.has(figure.getFieldName())) {
+                lines.add(createLine(
+                        "  " + figure.getLabel(),
+                        hosts.path(figure.getFieldName()),
+                        isSingleHost
+                                ? "{/median}"
+                                : "median {/median}, p90 {/p90}, worst {/worst} (host {/worst_host})"));
+            }
+        }
         return lines;
     }
 
@@ -146,6 +180,9 @@ final class TextSummary {
     }
 
     private static String formatNumber(JsonNode number) {
+        if (number.isNull()) {
+            return "-";
+        }
         double value = number.asDouble();
         int decimalCount = number.isIntegralNumber() || value >= 100 ? 0 : value >= 10 ? 1 : 2;
         return String.format(Locale.ROOT, "%,." + decimalCount + "f", value);

@@ -1,11 +1,17 @@
 package net.redwater.netdb.testbed.socket;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import net.redwater.netdb.router.runtime.RouterLoop;
 import net.redwater.netdb.router.runtime.RouterScheduler;
 import net.redwater.netdb.router.runtime.SystemClock;
 import net.redwater.netdb.testbed.history.ProcessorSample;
+import net.redwater.netdb.testbed.telemetry.MachineCounter;
+import net.redwater.netdb.testbed.telemetry.MachineSampler;
 
 /** Shows whether the host keeps up. If it does not, a run measures the host and not the protocol. */
 final class LoadMonitor {
@@ -19,15 +25,13 @@ final class LoadMonitor {
     private final AtomicLong describedLagMillis = new AtomicLong();
     private final AtomicLong sampledProbeCount = new AtomicLong();
     private final AtomicLong sampledLagMillis = new AtomicLong();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final Map<MachineCounter, Long> loopValues = new EnumMap<>(MachineCounter.class);
     private int loopCount;
-    private long sampledCpuMicros = getCpuMicros();
+    private long sampledCpuMicros = MachineSampler.getProcessCpuMicros();
     private long sampledMillis = SystemClock.INSTANCE.getMonotonicMillis();
-    private long previousCpuMicros = getCpuMicros();
+    private long previousCpuMicros = MachineSampler.getProcessCpuMicros();
     private long previousMillis = SystemClock.INSTANCE.getMonotonicMillis();
-
-    static long getCpuMicros() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1000;
-    }
 
     void watchLoop(RouterLoop loop) {
         loopCount++;
@@ -37,7 +41,7 @@ final class LoadMonitor {
 
     /** Returns the CPU time per second since the previous call, and what the loops could have used. */
     ProcessorSample.Load sampleLoad() {
-        long cpuMicros = getCpuMicros();
+        long cpuMicros = MachineSampler.getProcessCpuMicros();
         long nowMillis = SystemClock.INSTANCE.getMonotonicMillis();
         long usage = (cpuMicros - sampledCpuMicros) * 1000 / Math.max(1, nowMillis - sampledMillis);
         sampledCpuMicros = cpuMicros;
@@ -47,9 +51,16 @@ final class LoadMonitor {
         return new ProcessorSample.Load(usage, saturated ? Math.min(usage, capacity) : capacity);
     }
 
+    /** Returns the event loops' counters since the previous call. */
+    synchronized Map<MachineCounter, Long> drainLoopValues() {
+        Map<MachineCounter, Long> drained = new EnumMap<>(loopValues);
+        loopValues.clear();
+        return drained;
+    }
+
     /** Describes the load since the previous call. */
     String describeLoad() {
-        long cpuMicros = getCpuMicros();
+        long cpuMicros = MachineSampler.getProcessCpuMicros();
         long nowMillis = SystemClock.INSTANCE.getMonotonicMillis();
         double coreCount = (cpuMicros - previousCpuMicros) / 1000.0 / Math.max(1, nowMillis - previousMillis);
         previousCpuMicros = cpuMicros;
@@ -65,6 +76,7 @@ final class LoadMonitor {
 
     private void scheduleProbe(RouterScheduler scheduler) {
         long dueMillis = SystemClock.INSTANCE.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+        long startCpuNanos = threads.getCurrentThreadCpuTime();
         scheduler.schedule(PROBE_INTERVAL_MILLIS, () -> {
             long lagMillis = SystemClock.INSTANCE.getMonotonicMillis() - dueMillis;
             maxLagMillis.accumulateAndGet(lagMillis, Math::max);
@@ -72,7 +84,20 @@ final class LoadMonitor {
             describedProbeCount.incrementAndGet();
             sampledLagMillis.addAndGet(lagMillis);
             sampledProbeCount.incrementAndGet();
+            addLoopValues(Map.of(
+                    MachineCounter.TIMER_PROBES,
+                    1L,
+                    MachineCounter.TIMER_LAG_MILLIS,
+                    lagMillis,
+                    MachineCounter.MAX_TIMER_LAG_MILLIS,
+                    lagMillis,
+                    MachineCounter.EVENT_LOOP_CPU_MICROS,
+                    (threads.getCurrentThreadCpuTime() - startCpuNanos) / 1000));
             scheduleProbe(scheduler);
         });
+    }
+
+    private synchronized void addLoopValues(Map<MachineCounter, Long> values) {
+        values.forEach((counter, value) -> loopValues.merge(counter, value, counter::combineValues));
     }
 }

@@ -25,6 +25,8 @@ import net.redwater.netdb.testbed.driver.ScenarioHost;
 import net.redwater.netdb.testbed.history.ProcessorSample;
 import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.scenario.Scenario;
+import net.redwater.netdb.testbed.telemetry.HostTelemetry;
+import net.redwater.netdb.testbed.telemetry.MachineSampler;
 
 /** The event loops, sockets and databases of one process. */
 public final class SocketHost implements ScenarioHost, AutoCloseable {
@@ -36,6 +38,9 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
     private final HostClock clock = new HostClock();
     private final CompletableFuture<Optional<Throwable>> firstError = new CompletableFuture<>();
     private final LoadMonitor loadMonitor = new LoadMonitor();
+    private final MachineSampler machineSampler = new MachineSampler();
+    private final List<HostTelemetry> telemetry = new ArrayList<>();
+    private final EchoProbe echoProbe;
     private final EventLoops loops;
     private final Map<Integer, Binding> bindings = new HashMap<>();
     private final List<SqliteDatabase> databases = new ArrayList<>();
@@ -55,6 +60,7 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
             throws IOException {
         this.layout = layout;
         this.dataDirectory = dataDirectory;
+        echoProbe = new EchoProbe(scenario);
         loops = new EventLoops(eventLoopCount, error -> firstError.complete(Optional.of(error)));
         try {
             plan = Plan.create(scenario, StandardCryptoSuite::new, this::allocateEndpoint, sybilNonces);
@@ -88,6 +94,14 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
         }
     }
 
+    /** Returns what this host has measured about its machine since the previous call. For the driver's thread. */
+    public HostTelemetry drainTelemetry() {
+        telemetry.add(new HostTelemetry(List.of(), echoProbe.drainSamples(getTimeMicros())));
+        HostTelemetry drained = HostTelemetry.merge(telemetry);
+        telemetry.clear();
+        return drained;
+    }
+
     /** Returns the thread of a local router. */
     public Executor getExecutor(int routerIndex) {
         return getBinding(routerIndex).loop();
@@ -100,11 +114,15 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
 
     @Override
     public long getCpuMicros() {
-        return LoadMonitor.getCpuMicros();
+        return MachineSampler.getProcessCpuMicros();
     }
 
     @Override
     public List<ProcessorSample.Load> sampleProcessors() {
+        long nowMicros = getTimeMicros();
+        telemetry.add(new HostTelemetry(
+                List.of(machineSampler.takeSample(nowMicros, loadMonitor.drainLoopValues())),
+                echoProbe.drainSamples(nowMicros)));
         return List.of(loadMonitor.sampleLoad());
     }
 
@@ -121,7 +139,8 @@ public final class SocketHost implements ScenarioHost, AutoCloseable {
     @Override
     public RouterHost createRouterHost(int routerIndex) {
         Binding binding = getBinding(routerIndex);
-        return new SocketRouterHost(plan, routerIndex, clock, binding.loop(), binding.socket(), binding.database());
+        return new SocketRouterHost(
+                plan, routerIndex, clock, binding.loop(), binding.socket(), binding.database(), echoProbe);
     }
 
     @Override

@@ -25,10 +25,17 @@ final class SocketRouterHost implements RouterHost {
     private final RouterScheduler scheduler;
     private final UdpSocket socket;
     private final SqliteDatabase database;
+    private final EchoProbe echoProbe;
     private int openDiskIndex;
 
     SocketRouterHost(
-            Plan plan, int routerIndex, HostClock clock, RouterLoop loop, UdpSocket socket, SqliteDatabase database) {
+            Plan plan,
+            int routerIndex,
+            HostClock clock,
+            RouterLoop loop,
+            UdpSocket socket,
+            SqliteDatabase database,
+            EchoProbe echoProbe) {
         this.plan = plan;
         this.routerIndex = routerIndex;
         this.clock = clock;
@@ -36,6 +43,7 @@ final class SocketRouterHost implements RouterHost {
         this.scheduler = loop.createScheduler();
         this.socket = socket;
         this.database = database;
+        this.echoProbe = echoProbe;
     }
 
     @Override
@@ -44,11 +52,12 @@ final class SocketRouterHost implements RouterHost {
         socket.setReceiver((source, packet) -> {
             int sourceIndex = plan.findRouterIndex(source);
             PathTrailer.Arrival arrival = sourceIndex < 0 ? null : PathTrailer.removeTrailer(packet, getTimeMicros());
-            if (arrival != null) {
+            if (arrival != null && !echoProbe.handleDatagram(routerIndex, this, arrival.datagram())) {
                 receiver.handleDatagram(sourceIndex, arrival.datagram(), arrival.path());
             }
         });
         scheduler.execute(firstTask);
+        scheduler.execute(() -> echoProbe.startEchoes(routerIndex, this));
     }
 
     @Override
