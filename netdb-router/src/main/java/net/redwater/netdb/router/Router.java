@@ -7,7 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.HostRole;
@@ -74,7 +76,8 @@ public final class Router implements AutoCloseable {
             NetworkDefinition network,
             RouterConfig config,
             RouterIdentity identity,
-            String apiToken) {
+            String apiToken,
+            UnaryOperator<Interceptors> interceptorDecorator) {
         this.resources = resources;
         this.network = network;
         this.config = config;
@@ -89,7 +92,10 @@ public final class Router implements AutoCloseable {
                 network,
                 identity,
                 config.createNodeOptions(socket.getLocalEndpoint(), new MembershipCache()),
-                duplicateDetector);
+                interceptorDecorator.apply(duplicateDetector));
+        ProtocolLogger protocolLogger = new ProtocolLogger();
+        node.getMembership()
+                .addListener(() -> protocolLogger.logChange(node.getMembership().getProtocolStatus()));
         operationMetrics = new OperationMetrics();
         dispatcher.setPublishRefusalListener(
                 refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));
@@ -139,6 +145,16 @@ public final class Router implements AutoCloseable {
 
     /** Like {@link #start(Path)}, with settings from the application. The directory and identity are created if absent. */
     public static Router start(Path dataDirectory, NetworkDefinition network, RouterConfig config) throws IOException {
+        return start(dataDirectory, network, config, UnaryOperator.identity());
+    }
+
+    /** {@code interceptorDecorator} lets a test alter the protocol. */
+    static Router start(
+            Path dataDirectory,
+            NetworkDefinition network,
+            RouterConfig config,
+            UnaryOperator<Interceptors> interceptorDecorator)
+            throws IOException {
         DataDirectory directory = new DataDirectory(dataDirectory);
         directory.createMissingSecrets();
         RouterIdentity identity = directory.loadIdentity();
@@ -147,7 +163,8 @@ public final class Router implements AutoCloseable {
         CallDispatcher dispatcher = new CallDispatcher(resources.getScheduler());
         try {
             return CompletableFuture.supplyAsync(
-                            () -> new Router(resources, dispatcher, network, config, identity, apiToken),
+                            () -> new Router(
+                                    resources, dispatcher, network, config, identity, apiToken, interceptorDecorator),
                             resources.getScheduler())
                     .join();
         } catch (CompletionException exception) {

@@ -71,6 +71,7 @@ public final class StatusCommand implements Callable<Integer> {
                 Locale.ROOT,
                 """
                 UDP:       %s, reachability %s
+                Protocol:  version %s is active; this release speaks %s to %s
                 Clock:     %+d ms from the peers' median
                 Peers:     %s floodfills, %s candidates, %s known relays
                 Tunnels:   %s own, %s relayed for others
@@ -80,6 +81,9 @@ public final class StatusCommand implements Callable<Integer> {
                 """,
                 status.path("udp").asText(),
                 status.path("reachability").asText(),
+                status.at("/protocol/active_version"),
+                status.at("/protocol/min_version"),
+                status.at("/protocol/max_version"),
                 status.path("clock_offset_ms").asLong(),
                 status.at("/peers/floodfill_count"),
                 status.at("/peers/candidate_count"),

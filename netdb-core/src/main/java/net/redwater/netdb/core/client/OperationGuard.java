@@ -102,11 +102,11 @@ final class OperationGuard {
     }
 
     private boolean isBlocked() {
-        return !environment.clock().isVerified() || membership.findSettingsMismatch() != null;
+        return !environment.clock().isVerified() || membership.findIncompatibility() != null;
     }
 
     private void pollWaitingCalls() {
-        String mismatch = membership.findSettingsMismatch();
+        String mismatch = membership.findIncompatibility();
         if (mismatch != null) {
             List.copyOf(waitingCalls).forEach(call -> call.finish(new OperationResult.Unavailable(mismatch)));
         }

@@ -33,6 +33,8 @@ import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.ProtocolStatus;
+import net.redwater.netdb.core.membership.state.ProtocolVersions;
 import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
@@ -51,6 +53,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.NetworkClock;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
@@ -61,13 +64,18 @@ import org.jspecify.annotations.Nullable;
 public final class Membership implements MembershipView, RequestHandler {
     /** What listeners have been told. Tables are compared by identity. */
     private record ViewState(
-            FloodfillTable table, List<FloodfillTable> writeTables, TableState state, boolean isolated) {}
+            FloodfillTable table,
+            List<FloodfillTable> writeTables,
+            TableState state,
+            boolean isolated,
+            ProtocolStatus protocol) {}
 
     private final MembershipContext context;
     private final MembershipStore store;
     private final SystemClockHistory clockHistory;
     private final TableTimeline timeline;
     private final LocalRoster local;
+    private final ProtocolVersions versions;
     private final MajorityLease lease;
     private final SplitState splitState;
     private final BackupHolder backupHolder;
@@ -116,6 +124,7 @@ public final class Membership implements MembershipView, RequestHandler {
         clockHistory = new SystemClockHistory(context, store);
         timeline = new TableTimeline(context, this::notifyListeners);
         local = new LocalRoster(context, store, timeline);
+        versions = new ProtocolVersions(local);
         lease = new MajorityLease(context, store);
         splitState = new SplitState(context, store);
         backupHolder = new BackupHolder(context, local, store);
@@ -126,6 +135,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 local,
                 splitState,
                 hotKeyRegistry,
+                versions,
                 clockHistory,
                 backupIssuer::getGrowthMemory,
                 backupIssuer::getRecoveryMillis);
@@ -141,7 +151,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 this::getReducedTable,
                 clockVerifier::handlePollComparison,
                 this::handlePollResult);
-        enrollment = new Enrollment(context, local, store, this::reconcileState);
+        enrollment = new Enrollment(context, local, store, versions, this::reconcileState);
     }
 
     /** Loads the stored state and starts polling. A router that its table lists is opted in without being asked. */
@@ -159,6 +169,24 @@ public final class Membership implements MembershipView, RequestHandler {
         }
         refresher.refreshNow();
         reconcileState();
+    }
+
+    /** Sets the fields of this router's entry and record, which state its versions. Call it before {@link #start}. */
+    public void setOwnExtensions(Extensions extensions) {
+        versions.setOwnExtensions(extensions);
+    }
+
+    public Extensions getOwnExtensions() {
+        return versions.getOwnExtensions();
+    }
+
+    public ProtocolStatus getProtocolStatus() {
+        return versions.getStatus();
+    }
+
+    @Override
+    public int getActiveVersion() {
+        return getProtocolStatus().activeVersion();
     }
 
     /** Declares that this identity has run before, which an erased disk does not show. Call it before {@link #start}. */
@@ -316,7 +344,7 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public TableState getTableState() {
-        return context.clock().isVerified()
+        return context.clock().isVerified() && !versions.isUpgradeRequired()
                 ? TableState.fromAge(
                         local.getAgeMillis(),
                         local.getReadLeaseLeftMillis(),
@@ -325,7 +353,10 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
-    public @Nullable String findSettingsMismatch() {
+    public @Nullable String findIncompatibility() {
+        if (versions.isUpgradeRequired()) {
+            return getProtocolStatus().findProblem();
+        }
         return otherSettings == null || isReady() ? null : context.settings().describeMismatch(otherSettings);
     }
 
@@ -446,9 +477,9 @@ public final class Membership implements MembershipView, RequestHandler {
             return;
         }
         long gossipChecksum = maintainer == null ? 0 : maintainer.getGossip().getChecksum();
-        // A floodfill with other settings serves no key, so it asks to be removed.
+        // A floodfill with other settings or versions serves no key, so it asks to be removed.
         ProbeReply reply = new ProbeReply(
-                enrollment.isOptedOut() || findSettingsMismatch() != null,
+                enrollment.isOptedOut() || findIncompatibility() != null,
                 clockHistory.getTime(),
                 context.clock().getContinuousMillis(),
                 enrollment.getClaimedId(),
@@ -489,6 +520,11 @@ public final class Membership implements MembershipView, RequestHandler {
 
     private void handlePollResult(RosterPoll.Result result) {
         backupIssuer.recordPoll(result.delta() != null);
+        if (result.delta() == null) {
+            versions.recordFailedPoll(result.availability().requiredVersion());
+        } else {
+            versions.recordSuccessfulPoll();
+        }
         votersDegraded = result.availability().degraded();
         hotKeys = hotKeys.applyVotes(result.hotKeyVotes());
         RosterDelta delta = result.delta();
@@ -589,7 +625,11 @@ public final class Membership implements MembershipView, RequestHandler {
             expiryTimer = context.schedule(stateLeftMillis, this::notifyListeners);
         }
         ViewState state = new ViewState(
-                getTable(), getWriteTables(), isWritable() ? TableState.CURRENT : getTableState(), isIsolated());
+                getTable(),
+                getWriteTables(),
+                isWritable() ? TableState.CURRENT : getTableState(),
+                isIsolated(),
+                getProtocolStatus());
         assert !isReadable() || context.clock().isVerified() : "a table depends on a verified clock";
         assert !isWritable() || isReadable() : "a table that confirms saves must be readable (R8)";
         if (!state.equals(notifiedState)) {

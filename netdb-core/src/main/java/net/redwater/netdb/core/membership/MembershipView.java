@@ -7,6 +7,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** What the directory needs to know about membership. Every method takes constant time. */
@@ -69,9 +70,14 @@ public interface MembershipView {
         return 0;
     }
 
-    /** Returns a clause that names the settings in which this router differs from the floodfills, if that makes it unusable. */
-    default @Nullable String findSettingsMismatch() {
+    /** Returns a clause that names the settings or versions in which this router differs from the floodfills, if that makes it unusable. */
+    default @Nullable String findIncompatibility() {
         return null;
+    }
+
+    /** Returns the highest protocol version whose features this router may use. It can fall, and other routers see a change at other times. */
+    default int getActiveVersion() {
+        return VersionRange.SUPPORTED.min();
     }
 
     /** Returns whether this router has stopped volunteering, so that others may remove it although it is not silent. */

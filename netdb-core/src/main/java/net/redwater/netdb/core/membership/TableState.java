@@ -4,7 +4,7 @@ import net.redwater.netdb.core.membership.roster.SlotSchedule;
 
 /** What a router may do with its floodfill table (R8). Each state allows everything that the earlier ones do. */
 public enum TableState {
-    /** The router has no table, has not verified its clock, differs in its settings, or is about to refresh an old table. */
+    /** The router has no table, has not verified its clock, differs in its settings, is too old, or is about to refresh an old table. */
     JOINING,
     /** Polls fail, and saves may have left this table's replicas, so no answer counts. */
     EXPIRED,

@@ -4,11 +4,22 @@ import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 
 /** Decorators through which a host observes a router, and a test harness also alters it. */
 public interface Interceptors {
     Interceptors NONE = new Interceptors() {};
+
+    /** Returns the fields of the router's entry and record, which state its versions, in place of {@code extensions}. */
+    default Extensions interceptOwnExtensions(Extensions extensions) {
+        return extensions;
+    }
+
+    /** Returns the channel of the router's direct requests in place of {@code channel}. */
+    default Channel interceptDirectChannel(Channel channel) {
+        return channel;
+    }
 
     /** Returns the handler to register for {@code type} in place of {@code handler}. */
     default RequestHandler interceptHandler(RequestType type, RequestHandler handler) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.node;
 
 import java.util.List;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.membership.state.ProtocolStatus;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -26,7 +27,8 @@ public record NodeStatus(
         int knownRelayCount,
         int tunnelCount,
         int transitTunnelCount,
-        int storedRecordCount) {
+        int storedRecordCount,
+        ProtocolStatus protocol) {
     /** The most that a router does for others. */
     public enum Role {
         CLIENT,
@@ -55,6 +57,7 @@ public record NodeStatus(
                 knownRelayCount,
                 tunnelCount,
                 transitTunnelCount,
-                storedRecordCount);
+                storedRecordCount,
+                protocol);
     }
 }

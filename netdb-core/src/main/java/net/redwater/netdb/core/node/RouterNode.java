@@ -103,7 +103,7 @@ public final class RouterNode {
                 position -> getMembership().resolveRelayedTarget(position),
                 loadControl,
                 () -> getMembership().getMedianTimeMillis());
-        Channel directChannel = exchange.getDirectChannel();
+        Channel directChannel = interceptors.interceptDirectChannel(exchange.getDirectChannel());
         membership = new Membership(
                 environment,
                 clock,
@@ -113,6 +113,8 @@ public final class RouterNode {
                 loadControl,
                 loadControl.getRedundancyBudget(),
                 options.membershipCache());
+        membership.setOwnExtensions(interceptors.interceptOwnExtensions(membership.getOwnExtensions()));
+        exchange.setOwnVersions(membership.getProtocolStatus().supportedVersions());
         exchange.setMedianLagSupplier(membership::getMedianLagMillis);
         floodfillServer = new FloodfillServer(
                 environment, network, identity, membership, directChannel, loadControl, options.maxRecordCount());
@@ -303,7 +305,8 @@ public final class RouterNode {
                 presence.getRelays().size(),
                 tunnelStatus.readyTunnelCount(),
                 tunnelStatus.relayedTunnelCount(),
-                getStoredRecords().size());
+                getStoredRecords().size(),
+                membership.getProtocolStatus());
     }
 
     private List<String> findProblems(long clockOffsetMillis) {
@@ -314,7 +317,7 @@ public final class RouterNode {
                 && (PathDelay.isUnusable(delayMillis) || !membership.isReady() || membership.isIsolated())) {
             problems.add("Lookups and publishes time out, because " + latency + ". Check the uplink for a queue.");
         }
-        String mismatch = membership.findSettingsMismatch();
+        String mismatch = membership.findIncompatibility();
         if (mismatch != null) {
             problems.add("Lookups and publishes are refused, because " + mismatch + ".");
         } else if (!membership.isReady() && latency == null) {

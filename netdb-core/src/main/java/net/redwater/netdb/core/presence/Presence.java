@@ -219,7 +219,8 @@ public final class Presence implements RelaySource {
                 context.identity().encryptionKeyPair().getPublicKey(),
                 current.endpoint(),
                 current.floodfill(),
-                options);
+                options,
+                membership.getOwnExtensions());
         Consumer<OperationResult> listener = resultListener;
         publisher.keepAlive(() -> record, new PublicationListener() {
             @Override

@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.function.Function;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Extensions;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ public record ServiceRecord(
 
     /** With the slot of the hosts, these take 3 KiB of the record. */
     public static final int MAX_AUTHORIZED_CLIENTS = 127;
+
+    /** In the count of entry points: extension fields follow it, after their length. */
+    private static final int EXTENSIONS_FLAG = 0x80;
 
     private static final int ENVELOPE_BYTES = SignedRecord.OVERHEAD_BYTES + BodyCodec.ENCRYPTION_OVERHEAD_BYTES;
 
@@ -72,7 +77,15 @@ public record ServiceRecord(
             byte[] plaintext, long recordExpiryMillis, Function<ByteReader, Map<String, String>> optionsReader) {
         ByteReader reader = new ByteReader(plaintext);
         List<EntryPoint> entryPoints = new ArrayList<>();
-        for (int count = reader.readBoundedU8("entry point count", MAX_ENTRY_POINTS); count > 0; count--) {
+        int header = reader.readU8();
+        int entryPointCount = header & ~EXTENSIONS_FLAG;
+        if (entryPointCount > MAX_ENTRY_POINTS) {
+            throw new MalformedMessageException(
+                    "entry point count is " + entryPointCount + ", expected at most " + MAX_ENTRY_POINTS);
+        }
+        // No field is known yet. Replicas keep the signed bytes.
+        Extensions.read(reader, header == entryPointCount ? 0 : reader.readU8(), Extensions.MAX_BYTES);
+        for (int count = entryPointCount; count > 0; count--) {
             EntryPoint entryPoint = EntryPoint.read(reader);
             entryPoints.add(
                     entryPoint.expiresAtMillis() == EntryPoint.RECORD_EXPIRY

@@ -24,6 +24,10 @@ public record Contact(RecordKey routerKey, byte[] encryptionKey, Endpoint endpoi
         endpoint.write(writer.writeBytes(encryptionKey));
     }
 
+    public int getByteCount() {
+        return RecordKey.BYTES + CryptoSuite.KEY_BYTES + endpoint.getByteCount();
+    }
+
     public long getPosition() {
         return routerKey.getPosition();
     }

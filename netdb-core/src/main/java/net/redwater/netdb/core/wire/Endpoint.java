@@ -38,16 +38,22 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
     }
 
     public static Endpoint read(ByteReader reader) {
-        int family = reader.readU8();
-        return switch (family) {
+        int transportType = reader.readU8();
+        return switch (transportType) {
             case 4 -> ofIpv4(reader.readInt(), reader.readU16());
             case 6 -> new Endpoint(reader.readLong(), reader.readLong(), reader.readU16());
-            default -> throw new MalformedMessageException("address family is " + family + ", expected 4 or 6");
+            default ->
+                throw new MalformedMessageException("transport type is " + transportType + ", expected 4 or 6 for UDP");
         };
     }
 
     public void write(ByteWriter writer) {
         writeAddress(writer.writeU8(isIpv4() ? 4 : 6)).writeU16(port);
+    }
+
+    /** Returns the size of the encoding. */
+    public int getByteCount() {
+        return 1 + (isIpv4() ? Integer.BYTES : 2 * Long.BYTES) + Short.BYTES;
     }
 
     public boolean isIpv4() {

@@ -35,11 +35,6 @@ public record VersionRange(int min, int max) {
                 : Extensions.NONE.withField(Extensions.VERSIONS_TAG, new byte[] {(byte) min, (byte) max});
     }
 
-    /** Returns whether {@code other} has dropped every version of this range. */
-    public boolean isBelow(VersionRange other) {
-        return max < other.min;
-    }
-
     @Override
     public String toString() {
         return min == max ? String.valueOf(min) : min + " to " + max;

@@ -22,8 +22,10 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.testing.TestHost;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.core.wire.VersionRange;
 
 /** A router that runs only the exchange and membership protocols. */
 final class MembershipRouter {
@@ -136,6 +138,16 @@ final class MembershipRouter {
 
     void restoreHandler() {
         handlerDecorator = UnaryOperator.identity();
+    }
+
+    /** Restarts as a release whose entry has {@code extensions}. */
+    void restartAs(Extensions extensions) {
+        crash();
+        start(unstarted -> {
+            unstarted.recordRestart();
+            unstarted.setOwnExtensions(extensions);
+            exchange.setOwnVersions(VersionRange.of(extensions));
+        });
     }
 
     MembershipRouter optIn() {

@@ -143,7 +143,7 @@ final class ResultJson {
     }
 
     private static ObjectNode addRouterRecord(ObjectNode json, RouterRecord record) {
-        json.putObject("router")
+        StatusJson.encodeVersions(json.putObject("router"), record.getVersions())
                 .put("udp", record.endpoint() == null ? null : record.endpoint().toString())
                 .put("floodfill", record.floodfill())
                 .put("encryption_key", HexFormat.of().formatHex(record.encryptionKey()));

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.crypto.CryptoEngines;
 import net.redwater.netdb.core.node.NodeStatus;
+import net.redwater.netdb.core.wire.VersionRange;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.monitoring.Load;
 import net.redwater.netdb.router.monitoring.ProblemTexts;
@@ -31,6 +32,10 @@ final class StatusJson {
         return json;
     }
 
+    static ObjectNode encodeVersions(ObjectNode json, VersionRange versions) {
+        return json.put("min_version", versions.min()).put("max_version", versions.max());
+    }
+
     static ObjectNode encodeStatus(Router router, NodeStatus status, boolean clientReady, Load load) {
         ObjectNode json = encodeHealth(status, clientReady, UnaryOperator.identity())
                 .put("key", status.routerKey().toString())
@@ -40,6 +45,10 @@ final class StatusJson {
                 .put("role_reason", status.roleReason())
                 .put("probation_remaining_ms", status.probationRemainingMillis())
                 .put("clock_offset_ms", status.clockOffsetMillis());
+        encodeVersions(json.putObject("protocol"), status.protocol().supportedVersions())
+                .put("active_version", status.protocol().activeVersion())
+                .put("required_version", status.protocol().requiredVersion())
+                .put("upgrade_required", status.protocol().isUpgradeRequired());
         json.putObject("peers")
                 .put("floodfill_count", status.table().size())
                 .put("candidate_count", status.candidatePositions().size())

@@ -511,6 +511,8 @@ components:
         udp: { type: [string, "null"], description: "HOST:PORT, or null if the router is firewalled." }
         floodfill: { type: boolean }
         encryption_key: { type: string, description: An X25519 public key in hexadecimal. }
+        min_version: { type: integer, description: The lowest protocol version that the router speaks. }
+        max_version: { type: integer, description: The highest one. }
     SampledRouter:
       type: object
       required: [key, version, expires_at, router, options]
@@ -545,6 +547,7 @@ components:
           role_reason,
           probation_remaining_ms,
           clock_offset_ms,
+          protocol,
           peers,
           tunnels,
           load,
@@ -560,6 +563,14 @@ components:
         role_reason: { type: string, description: Why the router is or is not a floodfill. }
         probation_remaining_ms: { type: integer, format: int64, description: 0 unless the role is candidate. }
         clock_offset_ms: { type: integer, format: int64, description: The local clock minus the peers' median. }
+        protocol:
+          type: object
+          properties:
+            min_version: { type: integer, description: The lowest protocol version that this release speaks. }
+            max_version: { type: integer, description: The highest one. }
+            active_version: { type: integer, description: The highest version whose features the router uses. }
+            required_version: { type: integer, description: Most floodfills speak no lower version. }
+            upgrade_required: { type: boolean, description: Whether calls are refused because this release is too old. }
         peers:
           type: object
           properties:

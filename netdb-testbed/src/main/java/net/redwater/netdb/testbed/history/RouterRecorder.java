@@ -20,6 +20,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.trace.PathTracer;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,16 @@ public final class RouterRecorder implements NodeObserver {
     @Override
     public Interceptors observeInterceptors(Interceptors interceptors) {
         return new Interceptors() {
+            @Override
+            public Extensions interceptOwnExtensions(Extensions extensions) {
+                return interceptors.interceptOwnExtensions(extensions);
+            }
+
+            @Override
+            public Channel interceptDirectChannel(Channel channel) {
+                return interceptors.interceptDirectChannel(channel);
+            }
+
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
                 RequestHandler intercepted = interceptors.interceptHandler(type, handler);

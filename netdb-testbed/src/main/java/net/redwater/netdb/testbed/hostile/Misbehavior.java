@@ -15,6 +15,7 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,16 @@ public final class Misbehavior {
         return new Interceptors() {
             private @Nullable FalseRosterServer rosterServer;
             private @Nullable ContactClaimer claimer;
+
+            @Override
+            public Extensions interceptOwnExtensions(Extensions extensions) {
+                return delegate.interceptOwnExtensions(extensions);
+            }
+
+            @Override
+            public Channel interceptDirectChannel(Channel channel) {
+                return delegate.interceptDirectChannel(channel);
+            }
 
             @Override
             public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.ProtocolVersions;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -40,6 +41,7 @@ public final class Enrollment {
     private final MembershipContext context;
     private final LocalRoster local;
     private final MembershipStore store;
+    private final ProtocolVersions versions;
     private final Runnable ageListener;
     private @Nullable Endpoint requestedEndpoint;
     private @Nullable Member entry;
@@ -51,7 +53,13 @@ public final class Enrollment {
     private boolean ageQueryPending;
 
     /** {@code ageListener} runs when a query for this router's own age has ended, so that the entry can be reconciled. */
-    public Enrollment(MembershipContext context, LocalRoster local, MembershipStore store, Runnable ageListener) {
+    public Enrollment(
+            MembershipContext context,
+            LocalRoster local,
+            MembershipStore store,
+            ProtocolVersions versions,
+            Runnable ageListener) {
+        this.versions = versions;
         this.ageListener = ageListener;
         this.context = context;
         this.local = local;
@@ -122,7 +130,8 @@ public final class Enrollment {
         if (entryUnsaved) {
             saveEntry();
         }
-        if (!isOptedIn()) {
+        // A listed router corrects its versions even if it is too old, or a joint downgrade would never show.
+        if (!isOptedIn() || (listed == null && versions.isUpgradeRequired())) {
             stopAnnouncing();
         } else if (entry == null && local.isFresh() && local.hasRunBefore()) {
             recoverAge();
@@ -133,6 +142,7 @@ public final class Enrollment {
             if (requestedEndpoint != null) {
                 desired = desired.withContact(Contact.of(context.identity(), requestedEndpoint));
             }
+            desired = desired.withExtensions(versions.getOwnExtensions());
             setEntry(desired);
             if (desired.equals(listed)) {
                 unadmittedProbeCount = 0;

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.MembershipContext;
@@ -17,6 +18,7 @@ import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers removed members, so that one that returns soon keeps its age. */
@@ -24,7 +26,7 @@ public final class FormerMembers {
     static final long RETENTION_MILLIS = Duration.ofDays(2).toMillis();
     private static final int MAX_COUNT = 16_384;
 
-    /** So many entries with IPv6 endpoints fit into an attachment. */
+    /** So many entries with IPv6 endpoints and no extensions fit into an attachment. */
     private static final int MAX_PAGE_ENTRY_COUNT = 50;
 
     record FormerMember(Member member, long removalWallMillis) {
@@ -55,7 +57,8 @@ public final class FormerMembers {
     }
 
     public void addMember(Member member) {
-        putEntry(new FormerMember(member, context.getWallMillis()));
+        // Only its times matter, and floodfills that have removed it around an upgrade must report equal entries.
+        putEntry(new FormerMember(member.withExtensions(Extensions.NONE), context.getWallMillis()));
     }
 
     /** Answers {@code GET_FORMER_MEMBERS} with the first entries from the requested position on. */
@@ -64,13 +67,12 @@ public final class FormerMembers {
         reader.requireEnd();
         evictOldest();
         ByteWriter page = new ByteWriter();
-        int entryCount = 0;
-        for (FormerMember former : byPosition.tailMap(startPosition).values()) {
-            former.write(page);
-            if (++entryCount == MAX_PAGE_ENTRY_COUNT) {
-                break;
-            }
-        }
+        List<FormerMember> entries = byPosition.tailMap(startPosition).values().stream()
+                .limit(MAX_PAGE_ENTRY_COUNT)
+                .toList();
+        int entryCount = Member.countFitting(
+                entries.stream().map(FormerMember::member).toList(), Long.BYTES, Request.MAX_BLOB_BYTES);
+        entries.subList(0, entryCount).forEach(former -> former.write(page));
         request.reply(new byte[] {(byte) entryCount}, entryCount == 0 ? null : page.toByteArray());
     }
 

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.backup;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -261,12 +262,15 @@ public final class BackupIssuer {
 
     /** Of a large roster, the oldest later members are kept: they change least, and are the hardest for Sybils to become. */
     private Roster selectExcerpt(Roster roster) {
+        List<Member> oldestFirst = roster.getMembers().stream()
+                .sorted(Comparator.<Member, Boolean>comparing(member -> context.isFounder(member.getPosition()))
+                        .thenComparingLong(Member::getOptInMillis))
+                .limit(RosterBackup.MAX_MEMBER_COUNT)
+                .toList();
         return new Roster(
                 context.getCrypto(),
-                roster.getMembers().stream()
-                        .sorted(Comparator.<Member, Boolean>comparing(member -> context.isFounder(member.getPosition()))
-                                .thenComparingLong(Member::getOptInMillis))
-                        .limit(RosterBackup.MAX_MEMBER_COUNT)
+                oldestFirst.stream()
+                        .limit(Member.countFitting(oldestFirst, 0, RosterBackup.MAX_MEMBER_BYTES))
                         .sorted(Comparator.comparing(Member::getPosition, Long::compareUnsigned))
                         .toList());
     }

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership.backup;
 import java.security.MessageDigest;
 import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
@@ -17,8 +18,11 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param issueWallMillis orders the backups of one founder
  */
 record RosterBackup(long founderPosition, long contentId, long issueWallMillis, List<Member> members, Digest mac) {
-    /** This many entries with IPv6 addresses fit in an attachment. */
+    /** This many entries with IPv6 addresses and no extensions fit in an attachment. */
     static final int MAX_MEMBER_COUNT = 60;
+
+    /** The room for entries beside the MAC and three numbers. */
+    static final int MAX_MEMBER_BYTES = Request.MAX_BLOB_BYTES - Digest.BYTES - 3 * Long.BYTES;
 
     /** The {@code contentId} that stands for no backup. */
     static final long NO_CONTENT_ID = 0;

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.List;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.admission.AdmissionControl;
 import net.redwater.netdb.core.membership.admission.CandidateRegistry;
 import net.redwater.netdb.core.membership.roster.Announcement;
@@ -76,7 +77,9 @@ public final class GossipExchange {
         ByteWriter writer = new ByteWriter();
         for (int count = reader.readBoundedU8("member ID count", MAX_FETCH_COUNT); count > 0; count--) {
             Announcement announcement = candidates.findRecentAnnouncement(reader.readLong());
-            if (announcement != null) {
+            // The requester fetches an omitted one with the next gossip.
+            if (announcement != null
+                    && writer.getLength() + Short.BYTES + announcement.encoding().length <= Request.MAX_BLOB_BYTES) {
                 writer.writeSizedBytes(announcement.encoding());
             }
         }

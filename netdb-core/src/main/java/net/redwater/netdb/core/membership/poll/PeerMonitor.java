@@ -91,7 +91,8 @@ final class PeerMonitor {
                 && cutOffPeers.contains(response.replies().get(0).floodfill())) {
             return;
         }
-        if ((vote == null || vote.overloaded()) && overloadCount < MAX_OVERLOAD_COUNT) {
+        boolean overloaded = vote == null ? !response.refusals().get(0).isUnsupported() : vote.overloaded();
+        if (overloaded && overloadCount < MAX_OVERLOAD_COUNT) {
             recordOverload();
         } else {
             peers = List.of();

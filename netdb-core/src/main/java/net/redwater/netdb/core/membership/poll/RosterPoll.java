@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -17,6 +18,7 @@ import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.roster.VersionSupport;
 import net.redwater.netdb.core.membership.state.ClockComparison;
 import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
@@ -30,6 +32,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to learn how the majority of some peers' rosters differs from the local one. */
@@ -63,6 +66,7 @@ public final class RosterPoll {
      * @param splitStartMillis the wall time by which most voters were split, or {@link SplitState#NOT_SPLIT}
      * @param stalled whether this router was itself paused or overloaded
      * @param otherSettings null unless at least half of the peers have another network file
+     * @param requiredVersion the protocol version below which most of the sample, silent peers included, speak none
      */
     public record Availability(
             List<Contact> silentPeers,
@@ -75,9 +79,21 @@ public final class RosterPoll {
             boolean laterMembersLeft,
             long splitStartMillis,
             boolean stalled,
-            @Nullable SharedSettings otherSettings) {
+            @Nullable SharedSettings otherSettings,
+            int requiredVersion) {
         static final Availability NONE = new Availability(
-                List.of(), List.of(), false, false, false, false, false, false, SplitState.NOT_SPLIT, false, null);
+                List.of(),
+                List.of(),
+                false,
+                false,
+                false,
+                false,
+                false,
+                false,
+                SplitState.NOT_SPLIT,
+                false,
+                null,
+                VersionRange.INITIAL.min());
     }
 
     /**
@@ -400,7 +416,9 @@ public final class RosterPoll {
         response.replies().forEach(reply -> silentPeers.remove(reply.floodfill()));
         response.refusals().forEach(refusal -> silentPeers.remove(refusal.floodfill()));
         int replyCount = sample.peers().size() - silentPeers.size();
-        long overloadedCount = response.refusals().size()
+        long overloadedCount = response.refusals().stream()
+                        .filter(refusal -> !refusal.isUnsupported())
+                        .count()
                 + votes.stream()
                         .filter(received -> received.vote().overloaded())
                         .count();
@@ -431,7 +449,21 @@ public final class RosterPoll {
                         .min()
                         .orElse(SplitState.NOT_SPLIT),
                 stalled,
-                findOtherSettings(response, votes.size() + (sample.includesSelf() ? 1 : 0)));
+                findOtherSettings(response, votes.size() + (sample.includesSelf() ? 1 : 0)),
+                computeRequiredVersion(response, sample));
+    }
+
+    /** Peers that state nothing count against a new version, so that liars gain nothing by being the only ones that reply. */
+    private static int computeRequiredVersion(Response response, PeerSample sample) {
+        List<VersionRange> ranges = new ArrayList<>();
+        response.replies().forEach(reply -> ranges.add(VersionRange.of(reply.extensions())));
+        response.refusals()
+                .forEach(refusal ->
+                        ranges.add(Objects.requireNonNullElse(refusal.supportedVersions(), VersionRange.INITIAL)));
+        // A single seed does not decide.
+        int sampleSize = Math.max(2, sample.peers().size() + (sample.includesSelf() ? 1 : 0));
+        ranges.addAll(Collections.nCopies(sampleSize - ranges.size(), VersionRange.INITIAL));
+        return VersionSupport.compute(ranges).requiredVersion();
     }
 
     /**

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.membership.state.GrowthMemory;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.ProtocolVersions;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.overload.LeakyBucket;
@@ -36,6 +37,7 @@ public final class RosterServer {
     private final LocalRoster local;
     private final SplitState splitState;
     private final HotKeyRegistry hotKeys;
+    private final ProtocolVersions versions;
     private final SystemClockHistory clockHistory;
     private final Supplier<GrowthMemory> growthMemory;
     private final LongSupplier recoveryMillis;
@@ -47,6 +49,7 @@ public final class RosterServer {
             LocalRoster local,
             SplitState splitState,
             HotKeyRegistry hotKeys,
+            ProtocolVersions versions,
             SystemClockHistory clockHistory,
             Supplier<GrowthMemory> growthMemory,
             LongSupplier recoveryMillis) {
@@ -54,6 +57,7 @@ public final class RosterServer {
         this.growthMemory = growthMemory;
         this.clockHistory = clockHistory;
         this.hotKeys = hotKeys;
+        this.versions = versions;
         this.context = context;
         this.local = local;
         this.splitState = splitState;
@@ -66,6 +70,7 @@ public final class RosterServer {
     }
 
     public void handlePoll(IncomingRequest request, ByteReader reader) {
+        request.setReplyExtensions(versions.getOwnVersions().toExtensions());
         if (reader.readInt() != context.settings().computeChecksum()) {
             request.reply(context.settings().encode(), null);
             return;

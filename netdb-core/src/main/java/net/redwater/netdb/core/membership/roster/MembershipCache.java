@@ -5,6 +5,7 @@ import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,12 @@ public final class MembershipCache {
                     .filter(member -> member.activationMillis() < endMillis)
                     .toList();
             return tablesByContent.getOrCreate(
-                    Digest.compute(crypto, Roster.encodeMembers(established)),
+                    // An upgrade changes no table.
+                    Digest.compute(
+                            crypto,
+                            Roster.encodeMembers(established.stream()
+                                    .map(member -> member.withExtensions(Extensions.NONE))
+                                    .toList())),
                     () -> FloodfillTable.of(
                             established.stream().map(Member::floodfill).toList()));
         });
@@ -95,7 +101,7 @@ public final class MembershipCache {
 
     private Member internMember(Member member) {
         // The value is a copy because a key is strongly reachable.
-        return members.getOrCreate(member, () -> new Member(member.floodfill(), member.activationMillis()));
+        return members.getOrCreate(member, () -> member.withExtensions(member.extensions()));
     }
 
     private Roster internRoster(CryptoSuite crypto, List<Member> sortedMembers) {

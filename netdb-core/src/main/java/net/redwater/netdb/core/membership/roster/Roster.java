@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -34,6 +35,7 @@ public final class Roster {
     private final byte[] manifest;
     private final Digest digest;
     private final long[] activationTimes;
+    private final VersionSupport versionSupport;
     private volatile byte @Nullable [] encoding;
     private volatile @Nullable RosterSketch sketch;
 
@@ -62,6 +64,8 @@ public final class Roster {
                 .distinct()
                 .sorted()
                 .toArray();
+        versionSupport =
+                VersionSupport.compute(members.stream().map(Member::getVersions).toList());
     }
 
     /** Parses a page or a whole roster, or throws {@link MalformedMessageException}. */
@@ -126,6 +130,10 @@ public final class Roster {
 
     public int size() {
         return members.size();
+    }
+
+    public VersionSupport getVersionSupport() {
+        return versionSupport;
     }
 
     public Digest getDigest() {
@@ -203,7 +211,9 @@ public final class Roster {
     }
 
     private int findPageEnd(int startIndex) {
-        int limit = Math.min(members.size(), startIndex + MAX_PAGE_MEMBERS);
+        List<Member> longestPage = members.subList(startIndex, Math.min(members.size(), startIndex + MAX_PAGE_MEMBERS));
+        // MIN_PAGE_MEMBERS entries of the largest size fit.
+        int limit = startIndex + Member.countFitting(longestPage, 0, Request.MAX_BLOB_BYTES);
         for (int endIndex = startIndex + MIN_PAGE_MEMBERS; endIndex < limit; endIndex++) {
             if ((members.get(endIndex - 1).getPosition() & PAGE_BOUNDARY_MASK) == 0) {
                 return endIndex;

@@ -308,7 +308,7 @@ public final class LocalRoster {
     public boolean isRemovalPossible() {
         return confirmedMonotonicMillis < removalDeadlineMillis
                 && silentEntry != null
-                && silentEntry.equals(findOwnEntry());
+                && silentEntry.hasSameTimes(findOwnEntry());
     }
 
     /** Returns whether a publisher may not know of this floodfill's removal yet, even if it has been listed again since (R8). */
