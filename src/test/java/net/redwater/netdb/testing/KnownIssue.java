@@ -8,7 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that asserts the correct behavior, and is expected to fail because of an open bug. The expected failure
- * is reported as a skipped test. Any other failure, or a pass, fails the build.
+ * is reported as a skipped test. A run that passes is repeated with another salt of the random streams, since a bug may
+ * depend on timing. Any other failure, or a pass of all runs, fails the build.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -19,4 +20,7 @@ public @interface KnownIssue {
 
     /** Text that the message of the expected {@link AssertionError} contains. */
     String failure();
+
+    /** The default suffices if half of the runs show the bug. A class with a {@code @TempDir} field runs once. */
+    int maxRunCount() default 10;
 }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.annotation.Annotation;
@@ -8,14 +9,14 @@ import org.opentest4j.TestAbortedException;
 
 class KnownIssueExtensionTest {
     @SuppressWarnings("BadAnnotationImplementation")
-    private record Issue(String bug, String failure) implements KnownIssue {
+    private record Issue(String bug, String failure, int maxRunCount) implements KnownIssue {
         @Override
         public Class<? extends Annotation> annotationType() {
             return KnownIssue.class;
         }
     }
 
-    private static final KnownIssue ISSUE = new Issue("0", "stale answer");
+    private static final KnownIssue ISSUE = new Issue("0", "stale answer", 3);
 
     @Test
     void expectedFailureSkipsTheTest() {
@@ -37,16 +38,32 @@ class KnownIssueExtensionTest {
 
     @Test
     void unexpectedPassFailsTheTest() {
-        assertThatThrownBy(() -> KnownIssueExtension.requireFailure(() -> null, ISSUE))
+        assertThatThrownBy(() -> KnownIssueExtension.requireFailure(runIndex -> {}, ISSUE, 3))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("known issue 0 passed");
     }
 
+    @Test
+    void expectedFailureAfterPassesSkipsTheTest() {
+        assertThatThrownBy(() -> KnownIssueExtension.requireFailure(
+                        runIndex -> assertThat(runIndex).as("stale answer").isLessThan(2), ISSUE, 3))
+                .isInstanceOf(TestAbortedException.class);
+    }
+
+    @Test
+    void otherFailureAfterAPassFailsTheTest() {
+        assertThatThrownBy(() -> KnownIssueExtension.requireFailure(
+                        runIndex -> assertThat(runIndex).as("setup").isZero(), ISSUE, 3))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("setup");
+    }
+
     private static void runFailingTest(Throwable failure) throws Throwable {
         KnownIssueExtension.requireFailure(
-                () -> {
+                runIndex -> {
                     throw failure;
                 },
-                ISSUE);
+                ISSUE,
+                3);
     }
 }

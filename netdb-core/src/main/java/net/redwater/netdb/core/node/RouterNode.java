@@ -86,7 +86,7 @@ public final class RouterNode {
                 parameters,
                 options.reachability());
         LoadControl loadControl = new LoadControl(
-                metered.withTransport(destinations),
+                metered.withTransport(destinations).withRandomStream("overload"),
                 parameters,
                 options.bandwidthBytesPerSecond(),
                 source -> getMembership().hasFloodfillAt(source));
@@ -97,7 +97,7 @@ public final class RouterNode {
         this.interceptors = interceptors;
         routerKey = identity.key();
         exchange = new Exchange(
-                environment,
+                environment.withRandomStream("exchange"),
                 parameters,
                 identity,
                 position -> getMembership().resolveRelayedTarget(position),
@@ -105,7 +105,7 @@ public final class RouterNode {
                 () -> getMembership().getMedianTimeMillis());
         Channel directChannel = interceptors.interceptDirectChannel(exchange.getDirectChannel());
         membership = new Membership(
-                environment,
+                environment.withRandomStream("membership"),
                 clock,
                 network,
                 identity,
@@ -117,10 +117,17 @@ public final class RouterNode {
         exchange.setOwnVersions(membership.getProtocolStatus().supportedVersions());
         exchange.setMedianLagSupplier(membership::getMedianLagMillis);
         floodfillServer = new FloodfillServer(
-                environment, network, identity, membership, directChannel, loadControl, options.maxRecordCount());
-        clientFactory = new ClientFactory(environment, network, identity, membership, loadControl);
+                environment.withRandomStream("floodfill"),
+                network,
+                identity,
+                membership,
+                directChannel,
+                loadControl,
+                options.maxRecordCount());
+        clientFactory =
+                new ClientFactory(environment.withRandomStream("client"), network, identity, membership, loadControl);
         presence = new Presence(
-                environment,
+                environment.withRandomStream("presence"),
                 parameters,
                 identity,
                 new PresenceSettings(
@@ -135,7 +142,8 @@ public final class RouterNode {
                 destinations,
                 clientFactory.createDirectPublisher(directChannel, interceptors::interceptOwnPublish),
                 () -> computeRoutingKey(routerKey));
-        tunnelManager = new TunnelManager(environment, parameters, identity, presence, exchange, membership);
+        tunnelManager = new TunnelManager(
+                environment.withRandomStream("tunnel"), parameters, identity, presence, exchange, membership);
         malformedDatagramCounter = environment
                 .metrics()
                 .getCounter("malformed_datagrams", "Datagrams dropped because they did not parse.");

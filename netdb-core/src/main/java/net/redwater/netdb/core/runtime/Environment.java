@@ -46,6 +46,15 @@ public record Environment(
         return new Environment(clock, scheduler, random, crypto, transport, newStorage, metrics, tracer);
     }
 
+    /**
+     * Returns the environment of the component {@code name}, whose draws shift no other component's. The draws of a
+     * secure generator are independent already, so all components share it.
+     */
+    public Environment withRandomStream(String name) {
+        RandomGenerator stream = random instanceof SeededRandom seeded ? seeded.getStream(name) : random;
+        return new Environment(clock, scheduler, stream, crypto, transport, storage, metrics, tracer);
+    }
+
     /** Runs work for a datagram outside the call that received it, where malformed input would reach the host. */
     public void runDeferredTask(Runnable task) {
         try {

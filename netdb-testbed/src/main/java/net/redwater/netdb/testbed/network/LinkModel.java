@@ -1,8 +1,8 @@
 package net.redwater.netdb.testbed.network;
 
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import net.redwater.netdb.core.runtime.SeededRandom;
 
 /** The network-wide link properties. Thread-safe; per-router state is in {@link RouterLink}. */
 public final class LinkModel {
@@ -77,7 +77,7 @@ public final class LinkModel {
         return new RouterLink(
                 this,
                 routerIndex,
-                new SplittableRandom(SeedMixer.deriveSeed(lossSeed, routerIndex)),
+                SeededRandom.create(SeedMixer.deriveSeed(lossSeed, routerIndex)),
                 firewalled ? new NatTable() : null,
                 uplinkBytesPerSecond > 0 ? new UplinkQueue(uplinkBytesPerSecond) : null);
     }

@@ -1,6 +1,6 @@
 package net.redwater.netdb.testbed.network;
 
-import java.util.SplittableRandom;
+import net.redwater.netdb.core.runtime.SeededRandom;
 
 /** Derives independent pseudo-random values from a seed without generator state, so call order does not matter. */
 public final class SeedMixer {
@@ -8,6 +8,6 @@ public final class SeedMixer {
 
     /** Returns a well-distributed value that depends on all bits of {@code seed} and {@code index}. */
     public static long deriveSeed(long seed, long index) {
-        return new SplittableRandom(new SplittableRandom(seed).nextLong() + index).nextLong();
+        return SeededRandom.deriveSeed(seed, index);
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.runtime.SeededRandom;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.RouterHost;
 import net.redwater.netdb.testbed.driver.ScenarioHost;
@@ -86,7 +87,7 @@ final class SimulatedHost implements ScenarioHost {
                 this,
                 routerIndex,
                 processor,
-                new SplittableRandom(SeedMixer.deriveSeed(seed, routerIndex)),
+                SeededRandom.create(SeedMixer.deriveSeed(seed, routerIndex)),
                 cryptoByShard.computeIfAbsent(
                         processor.getProcess().getShardIndex(), unused -> options.createCrypto()));
         routerHosts.add(routerHost);

@@ -38,6 +38,10 @@ class DefectDetectionTest {
     private static final String FREQUENT_PUBLISHES =
             "{at = '0s', kind = 'load', lookup_factor = 1.0, publish_factor = 100.0}";
 
+    /** A service publishes at once when a retire event is undone. These stores arrive within 1 s before a crash at 10 s. */
+    private static final String PUBLISHES_BEFORE_THE_CRASH =
+            "{at = '0s', kind = 'retire', targets = [11, 12, 13, 14, 15, 16, 17, 18, 19, 20], duration = '9s'}";
+
     @Test
     void firstReplyWinsViolatesPromise1() {
         assertDetected(
@@ -97,6 +101,7 @@ class DefectDetectionTest {
                 FindingKind.PROMISE_4,
                 "25s",
                 FREQUENT_PUBLISHES,
+                PUBLISHES_BEFORE_THE_CRASH,
                 "{at = '10s', kind = 'crash', role = 'floodfill', percent = 100, duration = '1s'}");
     }
 
@@ -176,6 +181,7 @@ class DefectDetectionTest {
                 FindingKind.PROMISE_4,
                 "25s",
                 FREQUENT_PUBLISHES,
+                PUBLISHES_BEFORE_THE_CRASH,
                 "{at = '0s', kind = 'pause', role = 'floodfill', count = 12, closest_to = 1, group = 'all'}",
                 "{at = '10s', kind = 'crash', role = 'floodfill', count = 4, closest_to = 1, group = 'all', skip = 12, duration = '1s'}");
 

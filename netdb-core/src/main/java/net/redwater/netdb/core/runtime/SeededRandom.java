@@ -1,0 +1,61 @@
+package net.redwater.netdb.core.runtime;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * The reproducible generator of simulations and tests, with independent named streams. It is not cryptographically
+ * secure, and belongs to one thread.
+ */
+public final class SeededRandom implements RandomGenerator {
+    /** The system property whose integer value changes every draw of every instance. The default is 0. */
+    public static final String SALT_PROPERTY = "netdb.test.random_salt";
+
+    private final long seed;
+    private final SplittableRandom generator;
+    private final Map<String, SeededRandom> streams = new HashMap<>();
+
+    private SeededRandom(long seed) {
+        this.seed = seed;
+        generator = new SplittableRandom(seed);
+    }
+
+    /** Creates a generator from {@code seed} and the value of {@link #SALT_PROPERTY}. */
+    public static SeededRandom create(long seed) {
+        return create(seed, readSalt());
+    }
+
+    public static long readSalt() {
+        String salt = System.getProperty(SALT_PROPERTY, "0");
+        try {
+            return Long.parseLong(salt);
+        } catch (NumberFormatException exception) {
+            throw new IllegalArgumentException(SALT_PROPERTY + "=" + salt + " must be an integer", exception);
+        }
+    }
+
+    static SeededRandom create(long seed, long salt) {
+        return new SeededRandom(deriveSeed(seed, salt));
+    }
+
+    /** Returns a well-distributed value that depends on all bits of {@code seed} and {@code index}. */
+    public static long deriveSeed(long seed, long index) {
+        return new SplittableRandom(new SplittableRandom(seed).nextLong() + index).nextLong();
+    }
+
+    /**
+     * Returns the stream whose values depend only on this generator's seed and on {@code name}, a constant. A repeated
+     * call returns the same instance, so that a restarted router does not repeat its keys and nonces.
+     */
+    public SeededRandom getStream(String name) {
+        return streams.computeIfAbsent(
+                name, unused -> new SeededRandom(name.chars().asLongStream().reduce(seed, SeededRandom::deriveSeed)));
+    }
+
+    @Override
+    public long nextLong() {
+        return generator.nextLong();
+    }
+}
