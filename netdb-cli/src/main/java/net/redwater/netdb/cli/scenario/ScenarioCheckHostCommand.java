@@ -12,6 +12,7 @@ import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.multihost.HostRun;
 import net.redwater.netdb.testbed.report.ExcusedCounts;
 import net.redwater.netdb.testbed.report.PartialReport;
+import net.redwater.netdb.testbed.report.Verdict;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,13 +55,17 @@ final class ScenarioCheckHostCommand implements Callable<Integer> {
                 .checkHistory(PublishHistory.read(publishesFile), faultsFile, clockAllowance);
         part.write(outputFile);
         long violationCount = part.findings().getViolationCount();
-        ExcusedCounts excused = ExcusedCounts.of(part);
+        Verdict verdict = new Verdict(part);
         ObjectNode document = JsonNodeFactory.instance.objectNode().put("violation_count", violationCount);
-        excused.writeTo(document);
+        verdict.writeTo(document);
+        ExcusedCounts.of(part).writeTo(document);
         output.printResult(
                 document,
-                "Wrote a partial report with " + violationCount + " violations to " + outputFile + "; "
-                        + excused.formatText());
+                String.join(
+                        "\n",
+                        verdict.formatHeadline(),
+                        verdict.formatFindings(),
+                        "Wrote a partial report to " + outputFile));
         return violationCount == 0 ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }
 }

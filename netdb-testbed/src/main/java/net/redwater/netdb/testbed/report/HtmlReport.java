@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.report;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 
 /** Renders report.html: one file without scripts or external resources. */
@@ -18,24 +19,40 @@ final class HtmlReport {
             th, td { text-align: left; padding: .25em 1em .25em 0; border-bottom: 1px solid #e4e7eb }
             svg { max-width: 100%; height: auto }
             li { font: 13px/1.4 monospace; margin-bottom: .6em; overflow-wrap: anywhere }
-            .passed { color: #00734f } .failed { color: #b3261e }
+            th[scope=row] { white-space: pre; vertical-align: top }
+            .segments { overflow-x: auto; font-size: 13px }
+            .segments th, .segments td { text-align: right; white-space: nowrap; padding-right: .6em }
+            .verdict { font-size: 1.25em; font-weight: bold }
+            .passed { color: #00734f } .degraded { color: #9a5b00 } .failed { color: #b3261e }
             </style>
             </head>
             <body>
             """;
 
+    private static final String INTRODUCTION = """
+            <h1>Scenario report: <span class="%1$s">%1$s</span></h1>
+            <p class="verdict %1$s">%2$s</p>
+            <p>%3$s</p>
+            <p>%4$s</p>
+            <table>
+            """;
+
     private HtmlReport() {}
 
-    static String render(String headline, List<TextSummary.Line> lines, String chartSvg, Findings findings) {
+    static String render(String headline, Verdict verdict, JsonNode root, String chartSvg, Findings findings) {
         StringBuilder html = new StringBuilder(HEAD);
-        long violationCount = findings.getViolationCount();
-        html.append("<h1>Scenario report: <span class=\"%1$s\">%1$s</span></h1>\n<p>%2$s</p>\n<table>\n"
-                .formatted(violationCount == 0 ? "passed" : "failed", Markup.escapeText(headline)));
-        for (TextSummary.Line line : lines) {
+        html.append(INTRODUCTION.formatted(
+                verdict.getLevelName(),
+                Markup.escapeText(verdict.formatFailures()),
+                Markup.escapeText(verdict.formatFindings()),
+                Markup.escapeText(headline)));
+        for (TextSummary.Line line : TextSummary.createLines(root)) {
             html.append("<tr><th scope=\"row\">%s</th><td>%s</td></tr>\n"
                     .formatted(Markup.escapeText(line.label()), Markup.escapeText(line.text())));
         }
-        html.append("</table>\n<h2>Latency and load over time</h2>\n").append(chartSvg);
+        html.append("</table>\n");
+        SegmentTable.createAll(root).forEach(table -> html.append(table.renderHtml()));
+        html.append("<h2>Latency and load over time</h2>\n").append(chartSvg);
         for (FindingKind kind : FindingKind.values()) {
             List<String> descriptions = findings.getDescriptions(kind);
             if (!descriptions.isEmpty()) {

@@ -23,6 +23,7 @@ final class JsonReport {
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         Timeline timeline = results.timeline();
         int seconds = timeline.durationSeconds();
+        new Verdict(results).writeTo(root);
         putRun(root.putObject("run"), run, results);
 
         ObjectNode lookups = root.putObject("lookups");

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import net.redwater.netdb.testbed.plan.Plan;
 
 /** The final results of a run. */
@@ -15,11 +14,13 @@ public final class Report {
 
     private final RunSummary run;
     private final PartialReport results;
+    private final Verdict verdict;
     private final JsonNode json;
 
     Report(RunSummary run, PartialReport results) {
         this.run = run;
         this.results = results;
+        verdict = new Verdict(results);
         json = JsonReport.build(run, results);
     }
 
@@ -37,21 +38,6 @@ public final class Report {
         return results.findings().getViolationCount();
     }
 
-    /** Returns the number of violations, and of the results that were excused. */
-    private String formatVerdict() {
-        return String.format(
-                Locale.ROOT,
-                "%,d violations; %s",
-                getViolationCount(),
-                ExcusedCounts.of(results).formatText());
-    }
-
-    private List<TextSummary.Line> createSummaryLines() {
-        List<TextSummary.Line> lines = new ArrayList<>(TextSummary.createLines(json));
-        lines.add(new TextSummary.Line("Verdict", formatVerdict()));
-        return lines;
-    }
-
     public PartialReport getResults() {
         return results;
     }
@@ -63,11 +49,10 @@ public final class Report {
 
     /** Returns the main figures and the first violations, as lines for a terminal without a final line break. */
     public String formatSummary() {
-        List<String> lines = new ArrayList<>(List.of(run.formatHeadline()));
-        createSummaryLines().forEach(line -> lines.add("%-21s %s".formatted(line.label(), line.text())));
-        if (run.hasLoadEvents()) {
-            lines.addAll(TextSummary.createSegmentTable(json));
-        }
+        List<String> lines =
+                new ArrayList<>(List.of(verdict.formatHeadline(), verdict.formatFindings(), run.formatHeadline()));
+        TextSummary.createLines(json).forEach(line -> lines.add("%-21s %s".formatted(line.label(), line.text())));
+        SegmentTable.createAll(json).forEach(table -> lines.add(table.formatText()));
         for (FindingKind kind : FindingKind.values()) {
             if (kind.isViolation()) {
                 results.findings().getDescriptions(kind).stream()
@@ -86,6 +71,6 @@ public final class Report {
         Files.writeString(outputDirectory.resolve("timeline.svg"), chartSvg);
         Files.writeString(
                 outputDirectory.resolve("report.html"),
-                HtmlReport.render(run.formatHeadline(), createSummaryLines(), chartSvg, results.findings()));
+                HtmlReport.render(run.formatHeadline(), verdict, json, chartSvg, results.findings()));
     }
 }

@@ -27,7 +27,6 @@ record RunSummary(
         int serviceCount,
         LatencyHistogram baselineLatency,
         List<EventMarker> events,
-        boolean hasLoadEvents,
         List<SettingDifference> settings) {
 
     private static final int BASELINE_SAMPLE_COUNT = 20_000;
@@ -50,7 +49,6 @@ record RunSummary(
                 scenario.events().stream()
                         .map(event -> createMarker(scenario, event))
                         .toList(),
-                !scenario.getEvents(ScenarioEvent.Load.class).isEmpty(),
                 SettingDifference.findAll(plan));
     }
 

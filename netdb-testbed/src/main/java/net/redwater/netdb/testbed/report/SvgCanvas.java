@@ -41,7 +41,12 @@ final class SvgCanvas {
                 color));
     }
 
+    /** Draws a single point as a dot, and nothing for no points. */
     void drawPolyline(List<Point> points, String color) {
+        if (points.size() < 2) {
+            points.forEach(point -> fillRectangle(point.x() - 1.5, point.y() - 1.5, 3, 3, color));
+            return;
+        }
         String coordinates = points.stream()
                 .map(point -> String.format(Locale.ROOT, "%.1f,%.1f", point.x(), point.y()))
                 .collect(Collectors.joining(" "));

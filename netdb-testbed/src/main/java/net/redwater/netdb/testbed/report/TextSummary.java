@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The main figures of report.json as labelled lines, for the terminal and for report.html. */
 final class TextSummary {
@@ -20,24 +19,8 @@ final class TextSummary {
             "p50 {/latency_ms/p50}, p99 {/latency_ms/p99}, p99.9 {/latency_ms/p999}, max {/latency_ms/max} ms";
 
     private static final double MIN_LISTED_COUNT = 0.01;
-    private static final List<Column> SEGMENT_COLUMNS = List.of(
-            new Column("from s", "/start_s"),
-            new Column("offered/s", "/offered_per_second"),
-            new Column("ok/s", "/goodput_per_second"),
-            new Column("goodput/s", "/goodput_by_completion_per_second"),
-            new Column("p50 ms", "/success_p50_ms"),
-            new Column("p99 ms", "/success_p99_ms"),
-            new Column("BUSY", "/lookups_by_status/BUSY"),
-            new Column("BUSY p99", "/busy_p99_ms"),
-            new Column("UNAVAIL.", "/lookups_by_status/UNAVAILABLE"),
-            new Column("dgrams/ok", "/datagrams_per_success"),
-            new Column("saved/s", "/saved_publishes_per_second"),
-            new Column("lapses", "/lapsed_count"),
-            new Column("member./s", "/membership_queries_per_second"));
 
     record Line(String label, String text) {}
-
-    private record Column(String header, String pointer) {}
 
     private TextSummary() {}
 
@@ -149,21 +132,6 @@ final class TextSummary {
         return lines;
     }
 
-    /** Returns a header and one row per segment, in aligned columns. */
-    static List<String> createSegmentTable(JsonNode root) {
-        List<String> rows =
-                new ArrayList<>(List.of(formatRow(SEGMENT_COLUMNS.stream().map(Column::header))));
-        for (JsonNode segment : root.path("segments")) {
-            rows.add(formatRow(
-                    SEGMENT_COLUMNS.stream().map(column -> formatNumber(segment.requiredAt(column.pointer())))));
-        }
-        return rows;
-    }
-
-    private static String formatRow(Stream<String> cells) {
-        return cells.map("%9s"::formatted).collect(Collectors.joining(" "));
-    }
-
     /** Lists the fields of {@code counts} that reach {@link #MIN_LISTED_COUNT}, the largest first. */
     private static String formatShares(JsonNode counts) {
         return counts.propertyStream()
@@ -179,7 +147,7 @@ final class TextSummary {
                 PLACEHOLDER.matcher(template).replaceAll(match -> formatNumber(node.requiredAt(match.group(1)))));
     }
 
-    private static String formatNumber(JsonNode number) {
+    static String formatNumber(JsonNode number) {
         if (number.isNull()) {
             return "-";
         }

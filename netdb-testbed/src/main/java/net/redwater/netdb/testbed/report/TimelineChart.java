@@ -5,6 +5,7 @@ import java.text.NumberFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Draws the timeline of report.json: one bar per event, above panels that share its time axis. */
@@ -24,14 +25,21 @@ final class TimelineChart {
     private static final String EVENT_LINE_COLOR = "#e6bcd3";
     private static final String GRID_COLOR = "#e4e7eb";
 
-    private record Series(String label, String pointer, String color) {}
+    /** The line has a gap at each step that fails {@code isDefined}. */
+    private record Series(String label, String pointer, String color, Predicate<JsonNode> isDefined) {
+        Series(String label, String pointer, String color) {
+            this(label, pointer, color, step -> true);
+        }
+    }
 
     private record Panel(String title, List<Series> series) {}
 
     private static final List<Panel> PANELS = List.of(
             new Panel(
                     "Lookup latency (ms)",
-                    List.of(new Series("p50", "/lookup_p50_ms", BLUE), new Series("p99", "/lookup_p99_ms", RED))),
+                    List.of(
+                            new Series("p50", "/lookup_p50_ms", BLUE, TimelineChart::hasLookups),
+                            new Series("p99", "/lookup_p99_ms", RED, TimelineChart::hasLookups))),
             new Panel(
                     "Lookups per second",
                     List.of(
@@ -120,6 +128,11 @@ final class TimelineChart {
         for (Series series : panel.series()) {
             List<SvgCanvas.Point> points = new ArrayList<>();
             for (JsonNode step : steps) {
+                if (!series.isDefined().test(step)) {
+                    canvas.drawPolyline(points, series.color());
+                    points.clear();
+                    continue;
+                }
                 double middleSeconds =
                         step.path("start_s").asDouble() + step.path("length_s").asDouble() / 2;
                 points.add(new SvgCanvas.Point(toX(middleSeconds), bottom - getValue(step, series) * pixelsPerUnit));
@@ -140,6 +153,10 @@ final class TimelineChart {
 
     private double toX(double seconds) {
         return PLOT_LEFT + PLOT_WIDTH * Math.min(1, seconds / durationSeconds);
+    }
+
+    private static boolean hasLookups(JsonNode step) {
+        return step.required("lookups_per_second").asDouble() > 0;
     }
 
     private static double getValue(JsonNode step, Series series) {

@@ -10,14 +10,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
+import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.history.TrafficCounter;
+import net.redwater.netdb.testbed.history.WorkCounter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.w3c.dom.Document;
@@ -33,7 +37,6 @@ class ReportTest {
             5,
             new LatencyHistogram(3),
             List.of(new RunSummary.EventMarker(10, 20, EVENT_TEXT)),
-            true,
             List.of());
 
     @TempDir
@@ -73,6 +76,7 @@ class ReportTest {
                 segment.addLookup(createOperation(5000, Outcome.BUSY));
                 segment.addPublish(createOperation(1, Outcome.SAVED));
                 segment.addDatagrams(50);
+                segment.addWork(WorkCounter.QUERIES.apply(RequestType.MEMBERSHIP), 7);
             }
         }
         Report report = new Report(RUN, part);
@@ -85,8 +89,61 @@ class ReportTest {
         assertThat(surge.path("datagrams_per_success").asDouble()).isEqualTo(50);
         assertThat(surge.path("datagrams_per_added_success").asDouble()).isEqualTo(25);
         assertThat(surge.path("datagrams_per_router_second").asDouble()).isEqualTo(7.5);
+        assertThat(surge.path("datagrams_per_successful_lookup").asDouble()).isEqualTo(75);
+        assertThat(surge.path("membership_queries_per_second").asDouble()).isEqualTo(7);
         assertThat(report.formatSummary())
                 .containsPattern("10 +3.00 +2.00 +0.00 +\\d+ +900 +20 +5.00 +0 +50.0 +1.00 +0");
+    }
+
+    @Test
+    void leadsWithFailedCallsAlthoughNoneIsAViolation() throws IOException {
+        PartialReport part = createPart(0, 10);
+        for (int index = 0; index < 100; index++) {
+            addLookup(part, part.liveKeyLookups(), 0, 1000, index < 38 ? Outcome.BUSY : Outcome.FOUND);
+        }
+        Report report = new Report(RUN, part);
+        report.writeTo(directory);
+
+        String failures = "38 of 100 lookups (38.0%) and 0 of 0 publishes failed; 0 lapses";
+        assertThat(report.getViolationCount()).isZero();
+        assertThat(report.formatSummary()).startsWith("degraded: " + failures + "\n0 violations");
+        assertThat(report.toJson().fieldNames().next()).isEqualTo("verdict");
+        assertThat(report.toJson().at("/verdict/failed_lookup_percent").asDouble())
+                .isEqualTo(38);
+        assertThat(Files.readString(directory.resolve("report.html")))
+                .containsSubsequence(">degraded</span></h1>", failures, "<table>")
+                .doesNotContain(">passed<");
+    }
+
+    @Test
+    void passesOnlyARunWithoutAnyBadResult() {
+        assertThat(computeLevel(part -> {})).isEqualTo("passed");
+        assertThat(computeLevel(part -> part.getSegment(0).addLapse())).isEqualTo("degraded");
+        assertThat(computeLevel(part -> part.publishes().addOperation(createOperation(1, Outcome.UNAVAILABLE))))
+                .isEqualTo("degraded");
+        assertThat(computeLevel(part -> part.incrementCount(CheckCount.EXCUSED_FAILURES)))
+                .isEqualTo("degraded");
+        assertThat(computeLevel(part -> part.incrementCount(CheckCount.ANSWERS_AMONG_LIARS)))
+                .isEqualTo("degraded");
+        assertThat(computeLevel(part -> part.findings().addFindings(FindingKind.STALE_LOOKUP, 1, 0, () -> "")))
+                .isEqualTo("degraded");
+        assertThat(computeLevel(part -> part.findings().addFindings(FindingKind.PROMISE_3, 1, 0, () -> "")))
+                .isEqualTo("failed");
+    }
+
+    @Test
+    void drawsNoLatencyForSecondsWithoutALookup() {
+        PartialReport part = createPart(0, 8);
+        for (int second : List.of(0, 1, 5, 6, 7)) {
+            addLookup(part, part.liveKeyLookups(), second, 400_000, Outcome.FOUND);
+        }
+        String chartSvg = TimelineChart.render(new Report(RUN, part).toJson(), "title");
+
+        String latencyPanel = chartSvg.substring(0, chartSvg.indexOf("Lookups per second"));
+        assertThat(Pattern.compile("points=\"([^\"]*)").matcher(latencyPanel).results())
+                .extracting(line -> line.group(1).split(" ", -1).length)
+                .as("point counts of the lines of p50 and p99")
+                .containsExactly(2, 3, 2, 3);
     }
 
     @Test
@@ -154,6 +211,13 @@ class ReportTest {
                 .newDocumentBuilder()
                 .parse(directory.resolve("timeline.svg").toFile());
         assertThat(chart.getDocumentElement().getTextContent()).contains(EVENT_TEXT);
+    }
+
+    private static String computeLevel(Consumer<PartialReport> modifier) {
+        PartialReport part = createPart(0, 10);
+        addLookup(part, part.liveKeyLookups(), 0, 1000, Outcome.FOUND);
+        modifier.accept(part);
+        return new Report(RUN, part).toJson().at("/verdict/level").asText();
     }
 
     private static Measurement createMeasurement(int durationSeconds) {
