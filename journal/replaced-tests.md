@@ -565,3 +565,12 @@ Three models that wrote none of these changes read them.
 | `RemovalEstimator`, narrowed | Narrower, with **one wider effect** | A volunteer that missed its listing no longer counts toward a silent half either, so more removals count as possible, which some excuses use. In the reader's example 3 of 8 are silent, so the removal is possible. |
 | Seed 1489 of `.ci/suites/random-scenarios` is expected to fail | **Weaker** | It shows open [bug 463](bug-463-return-just-after-a-removal.md). Any other result of that seed fails the suite. The three models did not read this change. |
 | `PartialRemovalTest` takes a table size (bug 490) | Not read by them | Its author reports no changed limit or time. |
+
+## Scenarios that use the hosting code
+
+Services of a scenario used to call the unchecked publish on an exact schedule. Their routers now host them.
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `ScenarioDriverTest.loadEventMultipliesBothRatesWhileItLasts` | 20, 80 and 20 publishes in three windows | Each of the 20 services publishes at least 1, 4 and 1 times, at intervals of 9 to 10 s, exactly 2.5 s, and 9 to 10 s | A router renews up to a tenth early, so a window can hold a second publish. |
+| `DefectDetectionTest.staleAnswerAfterTheReturnOfTheLastHoldersIsAWrongAnswer` | The publish begins 1 s before the restore | 4 s before, with the backup still 1 s before the publish | With its lookup, the publish was not saved before the restore, so the injected defect had no effect. Both assertions are unchanged. |

@@ -57,9 +57,15 @@ public final class ClientFactory {
     }
 
     public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {
+        return createPublisher(service, tunnels, UnaryOperator.identity());
+    }
+
+    /** {@code interceptor} decorates the observer of each publish, renewals and retries included. */
+    public Publisher createPublisher(
+            ServiceIdentity service, TunnelPool tunnels, UnaryOperator<PublishObserver> interceptor) {
         WorkBudget workBudget = new WorkBudget(environment.clock());
         ClientContext context = createContext(tunnels, workBudget, () -> !workBudget.isRenewalDue());
-        return new Publisher(context, service, versionMemory, restrictionMemory, UnaryOperator.identity());
+        return new Publisher(context, service, versionMemory, restrictionMemory, interceptor);
     }
 
     /** Creates the publisher of the router's own record. {@code interceptor} decorates the observer of each publish. */

@@ -328,11 +328,11 @@ public final class Publisher {
             Publish.RoleCheck roleCheck,
             Consumer<OperationResult> callback) {
         long sequenceNumber = callCount++;
-        Publish publish = new Publish(parts, record, policy, new PublishObserver(result -> {
+        Publish publish = new Publish(parts, record, policy, interceptor.apply(new PublishObserver(result -> {
             pendingCalls.remove(sequenceNumber);
             scheduleIdleCheck();
             callback.accept(result);
-        }));
+        })));
         pendingCalls.put(sequenceNumber, publish);
         publish.enqueue(roleCheck);
     }

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Channel;
@@ -218,7 +220,12 @@ public final class RouterNode {
     }
 
     public Publisher createPublisher(ServiceIdentity service) {
-        return clientFactory.createPublisher(service, createPool(PoolKind.SERVICE));
+        return createPublisher(service, UnaryOperator.identity());
+    }
+
+    /** {@code interceptor} decorates the observer of each publish, renewals and retries included. */
+    public Publisher createPublisher(ServiceIdentity service, UnaryOperator<PublishObserver> interceptor) {
+        return clientFactory.createPublisher(service, createPool(PoolKind.SERVICE), interceptor);
     }
 
     /** Sets the options of this router's record. {@code listener} gets the result of each publish that has them. */

@@ -27,7 +27,9 @@ final class LapseFinder {
     /** Publishes must be added in the order in which they ended. */
     void addPublish(Operation publish) {
         Service service = services.computeIfAbsent(publish.key(), unused -> new Service());
-        if (publish.version() <= service.savedVersion || publish.outcome() == Outcome.ABANDONED) {
+        // A publish whose lookup fails may sign no version.
+        if ((publish.version() != 0 && publish.version() <= service.savedVersion)
+                || publish.outcome() == Outcome.ABANDONED) {
             return;
         }
         service.isRenewalUnsaved |= publish.startMicros() < service.expiryMicros;

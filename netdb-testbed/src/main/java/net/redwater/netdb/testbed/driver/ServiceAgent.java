@@ -1,14 +1,18 @@
 package net.redwater.netdb.testbed.driver;
 
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.testbed.history.KeyId;
-import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.plan.RandomStream;
 import net.redwater.netdb.testbed.plan.RateSchedule;
@@ -17,11 +21,11 @@ import net.redwater.netdb.testbed.scenario.Interval;
 import net.redwater.netdb.testbed.scenario.LoadSettings;
 import org.jspecify.annotations.Nullable;
 
-/** Publishes one service on the scenario's schedule, and retries until its newest publish is saved. */
+/**
+ * Hosts one service as its primary, and gives it new entry points on the scenario's schedule. Lookups before a publish, renewals,
+ * retries and repairs are those of the router.
+ */
 final class ServiceAgent {
-    private static final long MIN_BACKOFF_MILLIS = 500;
-    private static final long MAX_BACKOFF_MILLIS = 16_000;
-
     private final RunContext context;
     private final ScenarioRouter router;
     private final RouterHost host;
@@ -29,25 +33,28 @@ final class ServiceAgent {
     private final int serviceIndex;
     private final int recordBytes;
 
-    /** Separate from {@code attemptRandom}, so that the schedule does not depend on which attempts fail. */
+    /** Separate from {@code recordRandom}, so that the schedule does not depend on which updates take place. */
     private final SplittableRandom scheduleRandom;
 
-    private final SplittableRandom attemptRandom;
+    private final SplittableRandom recordRandom;
     private @Nullable RunTimeline timeline;
-    private RouterMachine.@Nullable Instance publisherInstance;
-    private @Nullable Publisher publisher;
+    private @Nullable Hosting hosting;
+    private @Nullable ServiceRecord record;
     private @Nullable Cancellable regularTimer;
-    private long regularPublishMicros;
-    private Cancellable retryTimer = Cancellable.NONE;
-    private long backoffMillis = MIN_BACKOFF_MILLIS;
-    private int attemptCount;
-    private int delegateEventCount;
+    private long regularUpdateMicros;
+
+    /** The scheduled time of the update that is calling the publisher. */
+    private OptionalLong updateMicros = OptionalLong.empty();
+
+    private boolean retrying;
+
     private boolean savedOnce;
 
-    /** Whether a publish became due while the router was down or paused. */
+    /** Whether an update became due while the router was down or paused. */
     private boolean overdue;
 
-    private boolean awaitingSave;
+    /** The publisher of one process, for the key after {@code delegateEventCount} events. */
+    private record Hosting(RouterMachine.Instance instance, int delegateEventCount, Publisher publisher) {}
 
     ServiceAgent(RunContext context, ScenarioRouter router, int serviceIndex) {
         this.context = context;
@@ -56,7 +63,7 @@ final class ServiceAgent {
         host = router.getHost();
         load = context.plan.getScenario().load();
         scheduleRandom = RandomStream.PUBLISHES.createGenerator(context.plan.getScenario(), serviceIndex);
-        attemptRandom = scheduleRandom.split();
+        recordRandom = scheduleRandom.split();
         recordBytes = (int) Math.round(load.recordBytes().sampleLogUniform(scheduleRandom));
     }
 
@@ -64,59 +71,62 @@ final class ServiceAgent {
         long plannedMicros = Plan.START_MICROS + context.plan.getSetup().getFirstPublishMillis(serviceIndex) * 1000;
         SetupPacer.scheduleStep(context.plan.getSetup(), host, plannedMicros, () -> {
             long timeMicros = host.getTimeMicros();
-            publishRecord(timeMicros);
-            scheduleRegularPublish(timeMicros, scheduleRandom.nextDouble());
+            updateRecord(timeMicros);
+            scheduleRegularUpdate(timeMicros, scheduleRandom.nextDouble());
         });
     }
 
-    /** Takes the load, retire and delegate events into account, whose true times were unknown until now. */
+    /** Takes the end of the run and the load, retire and delegate events into account, whose true times were unknown until now. */
     void applyTimeline(RunTimeline newTimeline) {
         timeline = newTimeline;
         long nowMicros = host.getTimeMicros();
         if (regularTimer != null) {
             regularTimer.cancel();
-            scheduleRegularPublish(
-                    nowMicros, Math.max(0, regularPublishMicros - nowMicros) / 1000.0 / load.republishIntervalMillis());
+            scheduleRegularUpdate(
+                    nowMicros, Math.max(0, regularUpdateMicros - nowMicros) / 1000.0 / load.republishIntervalMillis());
         }
+        host.scheduleAt(Math.max(nowMicros, newTimeline.getMeasuredEndMicros()), this::stopHosting);
         for (Interval retirement : context.plan.getRetirements(serviceIndex)) {
             long endMicros = newTimeline.toMicros(retirement.untilMillis());
             if (endMicros > nowMicros) {
-                host.scheduleAt(endMicros, () -> publishRecord(endMicros));
+                host.scheduleAt(Math.max(nowMicros, newTimeline.toMicros(retirement.fromMillis())), this::stopHosting);
+                host.scheduleAt(endMicros, () -> updateRecord(endMicros));
             }
         }
         for (long millis : context.plan.getServiceKeys().getDelegateTimes(serviceIndex)) {
             long timeMicros = newTimeline.toMicros(millis);
             if (timeMicros >= nowMicros) {
-                host.scheduleAt(timeMicros, () -> publishRecord(timeMicros));
+                host.scheduleAt(timeMicros, () -> updateRecord(timeMicros));
             }
         }
     }
 
-    /** Makes up for a publish that was missed during a fault, or that a crash has interrupted. */
+    /** Makes up for an update that was missed during a fault, and hosts the service again after a restart. */
     void resumePublishing() {
         RouterMachine.Instance instance = router.getMachine().findActiveInstance();
-        if (instance != null && (overdue || (awaitingSave && !instance.equals(publisherInstance)))) {
-            publishRecord(host.getTimeMicros());
+        if (instance != null
+                && (overdue || (hosting != null && !hosting.instance().equals(instance)))) {
+            updateRecord(host.getTimeMicros());
         }
     }
 
-    /** Schedules the publishes in the last {@code intervalShare} of a republish interval: perhaps an early one, then the regular one. */
-    private void scheduleRegularPublish(long fromMicros, double intervalShare) {
+    /** Schedules the updates in the last {@code intervalShare} of a republish interval: perhaps an early one, then the regular one. */
+    private void scheduleRegularUpdate(long fromMicros, double intervalShare) {
         long regularMicros = advanceTime(fromMicros, intervalShare);
         double earlyShare = scheduleRandom.nextDouble();
         boolean early = scheduleRandom.nextDouble(100) < load.earlyRepublishPercent() && earlyShare < intervalShare;
-        regularPublishMicros = regularMicros;
-        Runnable scheduleRegular = () -> schedulePublish(regularMicros, () -> scheduleRegularPublish(regularMicros, 1));
+        regularUpdateMicros = regularMicros;
+        Runnable scheduleRegular = () -> scheduleUpdate(regularMicros, () -> scheduleRegularUpdate(regularMicros, 1));
         if (early) {
-            schedulePublish(advanceTime(fromMicros, earlyShare), scheduleRegular);
+            scheduleUpdate(advanceTime(fromMicros, earlyShare), scheduleRegular);
         } else {
             scheduleRegular.run();
         }
     }
 
-    private void schedulePublish(long timeMicros, Runnable scheduleNext) {
+    private void scheduleUpdate(long timeMicros, Runnable scheduleNext) {
         regularTimer = host.scheduleAt(timeMicros, () -> {
-            publishRecord(timeMicros);
+            updateRecord(timeMicros);
             scheduleNext.run();
         });
     }
@@ -130,32 +140,49 @@ final class ServiceAgent {
                 Math.round(rate.advanceTime((double) timeline.toScenarioMillis(fromMicros), intervalShare)));
     }
 
-    private void publishRecord(long scheduledMicros) {
-        retryTimer.cancel();
+    private void updateRecord(long scheduledMicros) {
         RouterMachine.Instance instance = router.getMachine().findActiveInstance();
-        boolean due = isPublishingAt(scheduledMicros);
+        boolean due = isPublishingAt(host.getTimeMicros());
         overdue = due && instance == null;
         if (!due || instance == null) {
             return;
         }
-        awaitingSave = true;
-        int attemptNumber = ++attemptCount;
-        Publisher currentPublisher = getPublisher(instance);
         ServiceKeys keys = context.plan.getServiceKeys();
-        ServiceRecord body = ServiceRecords.generateRecord(
-                attemptRandom,
+        int eventCount = timeline == null
+                ? 0
+                : keys.countDelegateEvents(serviceIndex, timeline.toScenarioMillis(host.getTimeMicros()));
+        if (hosting == null || !hosting.instance().equals(instance)) {
+            hosting = createHosting(instance, eventCount);
+        }
+        Publisher publisher = hosting.publisher();
+        if (hosting.delegateEventCount() != eventCount) {
+            // Closing the publisher earlier would fail its pending call.
+            publisher.runWhenIdle(() -> {
+                publisher.close();
+                hosting = null;
+                updateRecord(scheduledMicros);
+            });
+            return;
+        }
+        record = ServiceRecords.generateRecord(
+                recordRandom,
                 recordBytes - (keys.isDelegated(serviceIndex) ? Delegation.BYTES : 0),
                 keys.findAuthorizedClients(serviceIndex));
-        router.getRecorder()
-                .recordPublish(
-                        KeyId.ofService(serviceIndex),
-                        scheduledMicros,
-                        body,
-                        (versionListener, callback) -> currentPublisher.publish(
-                                body,
-                                RouterRecorder.attributeSaveToOwnRecord(new PublishObserver(
-                                        versionListener::handleSignature,
-                                        callback.andThen(result -> handleResult(attemptNumber, result))))));
+        updateMicros = OptionalLong.of(scheduledMicros);
+        publisher.hostService(record, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, new PublicationListener() {});
+        updateMicros = OptionalLong.empty();
+    }
+
+    /** Lets a pending call end first, so that its result counts. */
+    private void stopHosting() {
+        if (hosting != null && hosting.instance().equals(router.getMachine().findInstance())) {
+            Publisher publisher = hosting.publisher();
+            publisher.runWhenIdle(() -> {
+                if (!isPublishingAt(host.getTimeMicros())) {
+                    publisher.stopHosting();
+                }
+            });
+        }
     }
 
     private boolean isPublishingAt(long timeMicros) {
@@ -167,47 +194,41 @@ final class ServiceAgent {
                 && context.plan.getRetirements(serviceIndex).stream().noneMatch(interval -> interval.contains(millis));
     }
 
-    /** Returns the publisher of {@code instance} for the service's current key. */
-    private Publisher getPublisher(RouterMachine.Instance instance) {
+    private Hosting createHosting(RouterMachine.Instance instance, int delegateEventCount) {
         ServiceKeys keys = context.plan.getServiceKeys();
-        int eventCount = timeline == null
-                ? 0
-                : keys.countDelegateEvents(serviceIndex, timeline.toScenarioMillis(host.getTimeMicros()));
-        if (publisher != null && instance.equals(publisherInstance)) {
-            if (eventCount == delegateEventCount) {
-                return publisher;
-            }
-            publisher.close();
-        }
-        publisherInstance = instance;
-        delegateEventCount = eventCount;
-        publisher = instance.node()
-                .createPublisher(
-                        timeline == null
-                                ? keys.deriveHostKey(serviceIndex)
-                                : keys.deriveHostKey(serviceIndex, eventCount, timeline.measuredStartMicros()));
-        return publisher;
+        return new Hosting(
+                instance,
+                delegateEventCount,
+                instance.node()
+                        .createPublisher(
+                                timeline == null
+                                        ? keys.deriveHostKey(serviceIndex)
+                                        : keys.deriveHostKey(
+                                                serviceIndex, delegateEventCount, timeline.measuredStartMicros()),
+                                this::observePublish));
     }
 
-    private void handleResult(int attemptNumber, OperationResult result) {
+    private PublishObserver observePublish(PublishObserver observer) {
+        if (updateMicros.isEmpty() && !retrying && regularTimer != null) {
+            // A renewal replaces the regular update. Otherwise the two would add up to twice the scenario's rate.
+            regularTimer.cancel();
+            scheduleRegularUpdate(host.getTimeMicros(), 1);
+        }
+        return router.getRecorder()
+                .beginPublish(
+                        KeyId.ofService(serviceIndex),
+                        updateMicros.orElse(host.getTimeMicros()),
+                        Objects.requireNonNull(record))
+                .andThen(new PublishObserver(signedRecord -> {}, this::countResult))
+                .andThen(observer);
+    }
+
+    private void countResult(OperationResult result) {
         context.publishCounts.countResult(result);
-        boolean saved = result.getServedRecord() != null;
-        if (saved && !savedOnce) {
+        retrying = result.getServedRecord() == null;
+        if (!retrying && !savedOnce) {
             savedOnce = true;
             context.savedServiceCount.increment();
         }
-        if (attemptNumber != attemptCount) {
-            return;
-        }
-        if (saved) {
-            awaitingSave = false;
-            backoffMillis = MIN_BACKOFF_MILLIS;
-            return;
-        }
-        long delayMillis = attemptRandom.nextLong(backoffMillis, 2 * backoffMillis)
-                + (result instanceof OperationResult.Busy busy ? busy.retryAfterMillis() : 0);
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-        long retryMicros = host.getTimeMicros() + delayMillis * 1000;
-        retryTimer = host.scheduleAt(retryMicros, () -> publishRecord(retryMicros));
     }
 }

@@ -149,18 +149,32 @@ public final class RouterRecorder implements NodeObserver {
                 anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result)));
     }
 
+    /** Records the start of a publish of {@code body}, as {@link #recordPublish} does, and returns the observer that records the rest. */
+    public PublishObserver beginPublish(KeyId key, long scheduledMicros, RecordBody body) {
+        AtomicReference<PublishObserver> observer = new AtomicReference<>();
+        recordPublish(
+                key,
+                scheduledMicros,
+                body,
+                (versionListener, callback) ->
+                        observer.set(new PublishObserver(versionListener::handleSignature, callback)));
+        return attributeSaveToOwnRecord(Objects.requireNonNull(observer.get()));
+    }
+
     /**
      * A result may have the record of a later publish, whereas the history pairs each version with its body. So {@code observer} gets
-     * the publish's own last record as the served one: lookups must return that version or a newer one.
+     * the publish's own last record as the served one: lookups must return that version or a newer one. A call that has joined a later one has no record of its own.
      */
     public static PublishObserver attributeSaveToOwnRecord(PublishObserver observer) {
         AtomicReference<SignedRecord> ownRecord = new AtomicReference<>();
         return new PublishObserver(observer.signatureListener().andThen(ownRecord::set), result -> {
             OperationResult ownResult = result;
             if (result instanceof OperationResult.Saved saved) {
-                ownResult = new OperationResult.Saved(Objects.requireNonNull(ownRecord.get()), saved.confirmed());
+                ownResult = new OperationResult.Saved(
+                        Objects.requireNonNullElse(ownRecord.get(), saved.record()), saved.confirmed());
             } else if (result instanceof OperationResult.Unavailable unavailable
-                    && unavailable.heldBySeniors() != null) {
+                    && unavailable.heldBySeniors() != null
+                    && ownRecord.get() != null) {
                 ownResult = new OperationResult.Unavailable(unavailable.message(), null, ownRecord.get());
             }
             observer.callback().accept(ownResult);

@@ -30,7 +30,18 @@ class LapseFinderTest {
         assertThat(finder.getLapseTimesMicros()).containsExactly(100_000_000L, 195_000_000L);
     }
 
+    @Test
+    void findsAFinalFailureThatSignedNoVersion() {
+        addPublish(0, 1, Outcome.SAVED);
+        addPublish(90, 99, Outcome.UNAVAILABLE, 0);
+        assertThat(finder.getLapseTimesMicros()).containsExactly(100_000_000L);
+    }
+
     private void addPublish(long startSecond, long endSecond, Outcome outcome) {
+        addPublish(startSecond, endSecond, outcome, startSecond + 1);
+    }
+
+    private void addPublish(long startSecond, long endSecond, Outcome outcome, long version) {
         long startMicros = startSecond * 1_000_000;
         long expiresAtMillis = outcome.isFailure() ? 0 : (startSecond + LIFETIME_SECONDS) * 1000;
         finder.addPublish(new Operation(
@@ -40,7 +51,7 @@ class LapseFinderTest {
                 startMicros,
                 endSecond * 1_000_000,
                 outcome,
-                startSecond + 1,
+                version,
                 expiresAtMillis,
                 0,
                 0,

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
@@ -29,9 +30,27 @@ class ScenarioDriverTest {
 
         assertThat(findLookups(result, 0, 10).size()).isCloseTo(500, withinPercentage(15));
         assertThat(findLookups(result, 10, 20).size()).isCloseTo(1500, withinPercentage(15));
-        assertThat(findPublishes(result, 0, 10)).hasSize(20);
-        assertThat(findPublishes(result, 10, 20)).hasSize(80);
-        assertThat(findPublishes(result, 20, 30)).hasSize(20);
+        assertPublishIntervals(findPublishes(result, 0, 10), 1, 9000, 10_000);
+        assertPublishIntervals(findPublishes(result, 10, 20), 4, 2500, 2500);
+        assertPublishIntervals(findPublishes(result, 20, 30), 1, 9000, 10_000);
+    }
+
+    @Test
+    void everyPublishOfAServiceBeginsWithALookup() {
+        Scenario scenario = ScenarioFile.parse("test.toml", """
+                duration = "30s"
+                network = { routers = 50, floodfills = 20, services = 20, link_rtt_ms = [100, 100] }
+                load = { lookups_per_second = 0, republish_interval = "10s" }
+                """);
+
+        List<Operation> publishes =
+                findPublishes(ScenarioSimulation.run(scenario).run(), 0, 30);
+
+        // A round trip through a tunnel crosses 4 links.
+        assertThat(publishes)
+                .hasSizeGreaterThanOrEqualTo(60)
+                .allSatisfy(publish ->
+                        assertThat(publish.endMicros() - publish.startMicros()).isGreaterThan(2 * 390_000));
     }
 
     @Test
@@ -151,6 +170,21 @@ class ScenarioDriverTest {
                 .filteredOn(lookup -> lookup.routerIndex() == 50)
                 .isNotEmpty()
                 .allMatch(lookup -> lookup.version() > 0);
+    }
+
+    /** A router renews a record up to a tenth of the republish interval early. */
+    private static void assertPublishIntervals(
+            List<Operation> publishes, int minCount, long minMillis, long maxMillis) {
+        Map<KeyId, List<Long>> timesByKey = publishes.stream()
+                .collect(Collectors.groupingBy(
+                        Operation::key,
+                        Collectors.mapping(publish -> publish.scheduledMicros() / 1000, Collectors.toList())));
+        assertThat(timesByKey.values()).hasSize(20).allSatisfy(times -> {
+            assertThat(times).hasSizeGreaterThanOrEqualTo(minCount);
+            for (int index = 1; index < times.size(); index++) {
+                assertThat(times.get(index) - times.get(index - 1)).isBetween(minMillis, maxMillis);
+            }
+        });
     }
 
     private static RunResult simulateEvents(String... events) {
