@@ -130,9 +130,9 @@ class DefectDetectionTest {
                 Defect.NO_CATCH_UP,
                 FindingKind.WRONG_ANSWER,
                 "60s",
-                "{at = '7s', kind = 'retire', targets = [1], duration = '1ms'}",
+                "{at = '10s', kind = 'retire', targets = [1], duration = '1ms'}",
                 "{at = '11s', kind = 'pause', role = 'floodfill', count = 2, closest_to = 1, duration = '15s'}",
-                "{at = '11s', kind = 'crash', role = 'floodfill', percent = 100, closest_to = 1, group = 'all', skip = 2, disk = 'old', backup_at = '6s', duration = '1s'}");
+                "{at = '11s', kind = 'crash', role = 'floodfill', percent = 100, closest_to = 1, group = 'all', skip = 2, disk = 'old', backup_at = '9s', duration = '1s'}");
     }
 
     @Test

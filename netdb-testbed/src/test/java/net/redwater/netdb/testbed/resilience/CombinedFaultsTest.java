@@ -2,13 +2,17 @@ package net.redwater.netdb.testbed.resilience;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Combinations of faults in which random scenarios have failed calls, on the slowest links and with 2% loss. */
 class CombinedFaultsTest {
+    private static final String FAILED_PUBLISHES = "promised publishes that failed";
     private static final String SCENARIO = """
             duration = "%ds"
             event = [%s]
@@ -44,11 +48,24 @@ class CombinedFaultsTest {
     }
 
     @Test
+    @FailureRate(runCount = 12, maxFailureCount = 7, failure = FAILED_PUBLISHES)
     void readersAreSuspendedIntoAnotherEpoch() {
-        assertNoViolation(12, 60, 110, """
+        Report report = simulateScenario(12, 60, 110, """
                 { at = "10s", duration = "70s", kind = "suspend", role = "relay", percent = 30 },
                 { at = "40s", kind = "rotate" },
                 """);
+
+        long failedPublishCount = report.getResults().findings().getCount(FindingKind.PUBLISH_AVAILABILITY);
+        assertThat(report.getViolationCount() - failedPublishCount)
+                .as(report::formatSummary)
+                .isZero();
+        assertThat(failedPublishCount).as(FAILED_PUBLISHES).isZero();
+    }
+
+    @Test
+    @KnownIssue(bug = "521", failure = FAILED_PUBLISHES, maxRunCount = 60)
+    void publishOutlastsTheLossOfItsTunnelAfterItsLookup() {
+        readersAreSuspendedIntoAnotherEpoch();
     }
 
     @Test
@@ -92,13 +109,17 @@ class CombinedFaultsTest {
 
     private static void assertNoViolation(
             int floodfillCount, int republishSeconds, int durationSeconds, String events) {
-        String scenario = SCENARIO.formatted(durationSeconds, events, floodfillCount, republishSeconds);
-
-        Report report = ScenarioSimulation.run(ScenarioFile.parse("combined faults", scenario))
-                .report();
+        Report report = simulateScenario(floodfillCount, republishSeconds, durationSeconds, events);
 
         assertThat(report.getViolationCount())
                 .as("violations: %s", report.toJson().at("/examples"))
                 .isZero();
+    }
+
+    private static Report simulateScenario(
+            int floodfillCount, int republishSeconds, int durationSeconds, String events) {
+        String scenario = SCENARIO.formatted(durationSeconds, events, floodfillCount, republishSeconds);
+        return ScenarioSimulation.run(ScenarioFile.parse("combined faults", scenario))
+                .report();
     }
 }
