@@ -133,6 +133,7 @@ each decision; [docs](../docs) has the current ones.
 - [Starting thousands of routers on one host](setup-pacing.md)
 - [A parallel simulator with one result per seed](simulator.md)
 - [Histories that fit in memory and cross 1,000 hosts](history-format.md)
+- [Telling the machines' delay from the protocol's](run-instruments.md)
 - [What the history checker may know](history-checker.md)
 - [What random scenarios found](random-scenarios.md)
 - [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)

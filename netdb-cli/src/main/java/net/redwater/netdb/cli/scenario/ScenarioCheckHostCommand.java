@@ -59,13 +59,7 @@ final class ScenarioCheckHostCommand implements Callable<Integer> {
         ObjectNode document = JsonNodeFactory.instance.objectNode().put("violation_count", violationCount);
         verdict.writeTo(document);
         ExcusedCounts.of(part).writeTo(document);
-        output.printResult(
-                document,
-                String.join(
-                        "\n",
-                        verdict.formatHeadline(),
-                        verdict.formatFindings(),
-                        "Wrote a partial report to " + outputFile));
+        output.printResult(document, verdict.formatText() + "\nWrote a partial report to " + outputFile);
         return violationCount == 0 ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }
 }

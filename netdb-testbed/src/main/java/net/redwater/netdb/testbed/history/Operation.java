@@ -59,6 +59,21 @@ public record Operation(
                 LatencyParts.NONE);
     }
 
+    public Operation withoutLatencyParts() {
+        return new Operation(
+                routerIndex,
+                key,
+                scheduledMicros,
+                startMicros,
+                endMicros,
+                outcome,
+                version,
+                expiresAtMillis,
+                bodyChecksum,
+                clockOffsetMillis,
+                message);
+    }
+
     public boolean isFound() {
         return outcome.getStatus() == OperationResult.Status.FOUND;
     }

@@ -22,6 +22,7 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.driver.RunTimeline;
 import net.redwater.netdb.testbed.driver.ScenarioDriver;
 import net.redwater.netdb.testbed.history.HostHistory;
+import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.ProcessorSample;
 import net.redwater.netdb.testbed.history.PublishHistory;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -94,7 +95,10 @@ public final class HostRun {
                 driveRouters(host, log, progress);
             }
         }
-        return importHistory(FrameLog.readFrames(historyFile)).getPublishes();
+        // Other hosts have no use for the latency parts, which would double the size of the file.
+        return new PublishHistory(importHistory(FrameLog.readFrames(historyFile)).getPublishes().publishes().stream()
+                .map(Operation::withoutLatencyParts)
+                .toList());
     }
 
     /**

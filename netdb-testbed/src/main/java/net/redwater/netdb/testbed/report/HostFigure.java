@@ -1,19 +1,19 @@
 package net.redwater.netdb.testbed.report;
 
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.CORE_MICROS;
-import static net.redwater.netdb.testbed.telemetry.MachineCounter.DISK_WAIT_TICKS;
+import static net.redwater.netdb.testbed.telemetry.MachineCounter.DISK_WAIT_MICROS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.ELAPSED_MICROS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.EVENT_LOOP_CPU_MICROS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.GC_PAUSE_MICROS;
-import static net.redwater.netdb.testbed.telemetry.MachineCounter.IDLE_TICKS;
-import static net.redwater.netdb.testbed.telemetry.MachineCounter.KERNEL_TICKS;
+import static net.redwater.netdb.testbed.telemetry.MachineCounter.IDLE_MICROS;
+import static net.redwater.netdb.testbed.telemetry.MachineCounter.KERNEL_MICROS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.MAX_TIMER_LAG_MILLIS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.PROCESS_CPU_MICROS;
-import static net.redwater.netdb.testbed.telemetry.MachineCounter.STOLEN_TICKS;
+import static net.redwater.netdb.testbed.telemetry.MachineCounter.STOLEN_MICROS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.TIMER_LAG_MILLIS;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.TIMER_PROBES;
 import static net.redwater.netdb.testbed.telemetry.MachineCounter.UDP_DROPS;
-import static net.redwater.netdb.testbed.telemetry.MachineCounter.USER_TICKS;
+import static net.redwater.netdb.testbed.telemetry.MachineCounter.USER_MICROS;
 
 import java.util.EnumMap;
 import java.util.List;
@@ -64,20 +64,11 @@ enum HostFigure {
         samples.forEach(sample ->
                 sample.values().forEach((counter, value) -> sums.merge(counter, value, counter::combineValues)));
         Map<HostFigure, Double> figures = new EnumMap<>(HostFigure.class);
-        long tickCount = sumCounters(sums, USER_TICKS, KERNEL_TICKS, DISK_WAIT_TICKS, STOLEN_TICKS, IDLE_TICKS);
-        COMPUTING_PERCENT.putRatio(figures, 100 * sumCounters(sums, USER_TICKS), tickCount);
-        KERNEL_PERCENT.putRatio(figures, 100 * sumCounters(sums, KERNEL_TICKS), tickCount);
-        DISK_PERCENT.putRatio(figures, 100 * sumCounters(sums, DISK_WAIT_TICKS), tickCount);
-        STOLEN_PERCENT.putRatio(figures, 100 * sumCounters(sums, STOLEN_TICKS), tickCount);
-        IDLE_PERCENT.putRatio(figures, 100 * sumCounters(sums, IDLE_TICKS), tickCount);
-
         long coreMicros = sumCounters(sums, CORE_MICROS);
-        EVENT_LOOPS_PERCENT.putRatio(figures, 100 * sumCounters(sums, EVENT_LOOP_CPU_MICROS), coreMicros);
-        if (tickCount > 0) {
-            long busyMicros = Math.round((double) coreMicros * sumCounters(sums, USER_TICKS, KERNEL_TICKS) / tickCount);
-            OUTSIDE_PROCESS_PERCENT.putRatio(
-                    figures, 100 * Math.max(0, busyMicros - sumCounters(sums, PROCESS_CPU_MICROS)), coreMicros);
+        if (sums.containsKey(IDLE_MICROS)) {
+            putCoreShares(figures, sums, coreMicros);
         }
+        EVENT_LOOPS_PERCENT.putRatio(figures, 100 * sumCounters(sums, EVENT_LOOP_CPU_MICROS), coreMicros);
         long elapsedMicros = sumCounters(sums, ELAPSED_MICROS);
         GC_PAUSE_PERCENT.putRatio(figures, 100 * sumCounters(sums, GC_PAUSE_MICROS), elapsedMicros);
         if (sums.containsKey(UDP_DROPS)) {
@@ -97,6 +88,30 @@ enum HostFigure {
         FAILED_LOOKUP_PERCENT.putRatio(
                 figures, 100 * (lookups.getLookupCount() - answeredCount), lookups.getLookupCount());
         return figures;
+    }
+
+    /**
+     * Linux measures idle time exactly, but samples busy time at timer interrupts, which work on a regular schedule can miss. Time that
+     * is stolen while a core wakes up counts as idle too. So idle and stolen time give the bounds of the busy time.
+     */
+    private static void putCoreShares(
+            Map<HostFigure, Double> figures, Map<MachineCounter, Long> sums, long coreMicros) {
+        long idleMicros = sumCounters(sums, IDLE_MICROS);
+        long diskMicros = sumCounters(sums, DISK_WAIT_MICROS);
+        long stolenMicros = sumCounters(sums, STOLEN_MICROS);
+        long processMicros = sumCounters(sums, PROCESS_CPU_MICROS);
+        long sampledMicros = sumCounters(sums, USER_MICROS, KERNEL_MICROS);
+        long maxBusyMicros = Math.max(0, coreMicros - diskMicros - Math.max(stolenMicros, idleMicros));
+        long minBusyMicros = coreMicros - diskMicros - stolenMicros - idleMicros;
+        long busyMicros = Math.min(maxBusyMicros, Math.max(minBusyMicros, Math.max(sampledMicros, processMicros)));
+        double kernelShare = (double) sumCounters(sums, KERNEL_MICROS) / Math.max(1, sampledMicros);
+        COMPUTING_PERCENT.putRatio(figures, Math.round(100 * (1 - kernelShare) * busyMicros), coreMicros);
+        KERNEL_PERCENT.putRatio(figures, Math.round(100 * kernelShare * busyMicros), coreMicros);
+        DISK_PERCENT.putRatio(figures, 100 * diskMicros, coreMicros);
+        STOLEN_PERCENT.putRatio(figures, 100 * stolenMicros, coreMicros);
+        IDLE_PERCENT.putRatio(
+                figures, 100 * Math.max(0, coreMicros - busyMicros - diskMicros - stolenMicros), coreMicros);
+        OUTSIDE_PROCESS_PERCENT.putRatio(figures, 100 * Math.max(0, busyMicros - processMicros), coreMicros);
     }
 
     private void putRatio(Map<HostFigure, Double> figures, long dividend, long divisor) {

@@ -49,8 +49,7 @@ public final class Report {
 
     /** Returns the main figures and the first violations, as lines for a terminal without a final line break. */
     public String formatSummary() {
-        List<String> lines =
-                new ArrayList<>(List.of(verdict.formatHeadline(), verdict.formatFindings(), run.formatHeadline()));
+        List<String> lines = new ArrayList<>(List.of(verdict.formatText(), run.formatHeadline()));
         TextSummary.createLines(json).forEach(line -> lines.add("%-21s %s".formatted(line.label(), line.text())));
         SegmentTable.createAll(json).forEach(table -> lines.add(table.formatText()));
         for (FindingKind kind : FindingKind.values()) {

@@ -27,9 +27,9 @@ public final class Verdict {
         lapseCount = results.sumSegments().getLapseCount();
     }
 
-    /** Returns the level and {@link #formatFailures}. */
-    public String formatHeadline() {
-        return getLevelName() + ": " + formatFailures();
+    /** Returns the whole verdict as one line. */
+    public String formatText() {
+        return "Verdict: " + getLevelName() + "; " + formatFailures() + "; " + formatFindings();
     }
 
     /** Returns the failed calls and lapses of the measured part. */
@@ -43,7 +43,7 @@ public final class Verdict {
     }
 
     /** Returns the checker's counts, which include the setup and the warmup. */
-    public String formatFindings() {
+    String formatFindings() {
         return String.format(
                 Locale.ROOT, "%,d violations; %s", results.findings().getViolationCount(), excused.formatText());
     }

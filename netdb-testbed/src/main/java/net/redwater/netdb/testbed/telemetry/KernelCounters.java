@@ -13,19 +13,22 @@ import java.util.regex.Pattern;
 
 /** Reads the machine's counters from Linux's proc file system. On other systems there are none. */
 final class KernelCounters {
+    /** The unit of {@code stat}, whatever the frequency of the kernel's timer. */
+    private static final long TICK_MICROS = 10_000;
+
     private static final Pattern CORE_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
     private static final Pattern CORE_LINE = Pattern.compile("cpu(\\d+) (.*)");
 
     /** The columns user, nice, system, idle, iowait, irq, softirq and steal of a core's line in {@code stat}. */
     private static final List<MachineCounter> CORE_COLUMNS = List.of(
-            MachineCounter.USER_TICKS,
-            MachineCounter.USER_TICKS,
-            MachineCounter.KERNEL_TICKS,
-            MachineCounter.IDLE_TICKS,
-            MachineCounter.DISK_WAIT_TICKS,
-            MachineCounter.KERNEL_TICKS,
-            MachineCounter.KERNEL_TICKS,
-            MachineCounter.STOLEN_TICKS);
+            MachineCounter.USER_MICROS,
+            MachineCounter.USER_MICROS,
+            MachineCounter.KERNEL_MICROS,
+            MachineCounter.IDLE_MICROS,
+            MachineCounter.DISK_WAIT_MICROS,
+            MachineCounter.KERNEL_MICROS,
+            MachineCounter.KERNEL_MICROS,
+            MachineCounter.STOLEN_MICROS);
 
     /** InErrors includes the overflows of receive buffers. */
     private static final List<String> UDP_DROP_COLUMNS = List.of("InErrors", "SndbufErrors");
@@ -49,7 +52,7 @@ final class KernelCounters {
         for (Matcher core : matchCoreLines()) {
             List<String> ticks = splitFields(core.group(2));
             for (int index = 0; index < Math.min(ticks.size(), CORE_COLUMNS.size()); index++) {
-                totals.merge(CORE_COLUMNS.get(index), Long.parseLong(ticks.get(index)), Long::sum);
+                totals.merge(CORE_COLUMNS.get(index), TICK_MICROS * Long.parseLong(ticks.get(index)), Long::sum);
             }
         }
         // A line of column names precedes the line of values.
@@ -66,7 +69,7 @@ final class KernelCounters {
         return totals;
     }
 
-    /** Returns the number of cores whose clock ticks {@link #readTotals} sums, or without any the JVM's count. */
+    /** Returns the number of cores whose times {@link #readTotals} sums, or without any the JVM's count. */
     int countCores() {
         int coreCount = matchCoreLines().size();
         return coreCount > 0 ? coreCount : Runtime.getRuntime().availableProcessors();

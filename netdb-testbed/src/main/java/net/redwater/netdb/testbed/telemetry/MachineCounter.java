@@ -1,18 +1,18 @@
 package net.redwater.netdb.testbed.telemetry;
 
-/** A quantity of a {@link MachineSample}. Clock ticks are those of the cores that the process may use. */
+/** A quantity of a {@link MachineSample}. The kernel's times are those of the cores that the process may use. */
 public enum MachineCounter {
     ELAPSED_MICROS,
     /** The elapsed time multiplied by the number of cores. */
     CORE_MICROS,
-    USER_TICKS,
+    USER_MICROS,
     /** System calls and interrupts. */
-    KERNEL_TICKS,
+    KERNEL_MICROS,
     /** Idle while a task waits for the disk. */
-    DISK_WAIT_TICKS,
+    DISK_WAIT_MICROS,
     /** Runnable, but not scheduled by the hypervisor. */
-    STOLEN_TICKS,
-    IDLE_TICKS,
+    STOLEN_MICROS,
+    IDLE_MICROS,
     /** Datagrams that the kernel discarded, mostly because a socket's buffer was full. */
     UDP_DROPS,
     PROCESS_CPU_MICROS,

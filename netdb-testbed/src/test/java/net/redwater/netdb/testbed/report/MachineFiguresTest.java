@@ -11,18 +11,23 @@ import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.testbed.driver.RunResult;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.plan.Plan;
+import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.scenario.TestScenarios;
+import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testbed.telemetry.EchoSample;
 import net.redwater.netdb.testbed.telemetry.HostTelemetry;
 import net.redwater.netdb.testbed.telemetry.MachineCounter;
 import net.redwater.netdb.testbed.telemetry.MachineSample;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MachineFiguresTest {
     private static final int HOST_COUNT = 10;
@@ -84,6 +89,52 @@ class MachineFiguresTest {
                 .hasToString("{\"half\":5.0,\"p90\":9.0,\"all\":null,\"last_host\":2}");
     }
 
+    @Test
+    void endsTheSetupWithTheLastFirstSaveOfAService() {
+        RunResult run =
+                ScenarioSimulation.run(ScenarioFile.parse("test.toml", """
+                        setup = "60s"
+                        duration = "30s"
+                        network = { routers = 24, floodfills = 12, services = 48 }
+                        load = { lookups_per_second = 1, republish_interval = "30s" }
+                        """)).run();
+        PartialReport part = run.checkHistory();
+        HostProfile.addToReport(part, 0, run.plan(), run.history(), new HostTelemetry(List.of(), List.of()));
+
+        long lastStartMillis = run.plan().getSetup().getFirstPublishMillis(47);
+        assertThat(part.hostFigures().get(0).setupMillis()).isBetween(lastStartMillis, lastStartMillis + 10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 70, 0, 30, 70", "60, 70, 0, 30, 70", "24, 70, 10, 24, 66", "8, 70, 10, 22, 68"})
+    void boundsSampledBusyTimeByTheExactIdleTime(
+            long sampledMicros,
+            long idleMicros,
+            long stolenMicros,
+            double expectedBusyPercent,
+            double expectedIdlePercent) {
+        MachineSample sample = new MachineSample(
+                0,
+                Map.of(
+                        MachineCounter.CORE_MICROS,
+                        100L,
+                        MachineCounter.PROCESS_CPU_MICROS,
+                        22L,
+                        MachineCounter.USER_MICROS,
+                        sampledMicros * 3 / 4,
+                        MachineCounter.KERNEL_MICROS,
+                        sampledMicros / 4,
+                        MachineCounter.IDLE_MICROS,
+                        idleMicros,
+                        MachineCounter.STOLEN_MICROS,
+                        stolenMicros));
+
+        assertThat(HostFigure.computeAll(List.of(sample), new SegmentStatistics()))
+                .containsEntry(HostFigure.COMPUTING_PERCENT, 0.75 * expectedBusyPercent)
+                .containsEntry(HostFigure.KERNEL_PERCENT, 0.25 * expectedBusyPercent)
+                .containsEntry(HostFigure.IDLE_PERCENT, expectedIdlePercent);
+    }
+
     private static Report createReport(PartialReport results) {
         return Report.create(PLAN, results, "sockets", "real");
     }
@@ -114,7 +165,7 @@ class MachineFiguresTest {
         List<MachineSample> samples = new ArrayList<>();
         List<EchoSample> echoes = new ArrayList<>();
         for (long second = -5; second < 25; second++) {
-            long stolenTicks = second < 10 ? 0 : 4L * hostIndex;
+            long stolenMicros = second < 10 ? 0 : 40_000L * hostIndex;
             samples.add(new MachineSample(
                     (second + 1) * SECOND_MICROS + 300,
                     Map.of(
@@ -124,16 +175,16 @@ class MachineFiguresTest {
                             SECOND_MICROS,
                             MachineCounter.PROCESS_CPU_MICROS,
                             300_000L,
-                            MachineCounter.USER_TICKS,
-                            35L,
-                            MachineCounter.KERNEL_TICKS,
-                            10L,
-                            MachineCounter.DISK_WAIT_TICKS,
-                            5L,
-                            MachineCounter.STOLEN_TICKS,
-                            stolenTicks,
-                            MachineCounter.IDLE_TICKS,
-                            50 - stolenTicks,
+                            MachineCounter.USER_MICROS,
+                            350_000L,
+                            MachineCounter.KERNEL_MICROS,
+                            100_000L,
+                            MachineCounter.DISK_WAIT_MICROS,
+                            50_000L,
+                            MachineCounter.STOLEN_MICROS,
+                            stolenMicros,
+                            MachineCounter.IDLE_MICROS,
+                            500_000 - stolenMicros,
                             MachineCounter.TIMER_PROBES,
                             10L,
                             MachineCounter.MAX_TIMER_LAG_MILLIS,

@@ -106,7 +106,7 @@ class ReportTest {
 
         String failures = "38 of 100 lookups (38.0%) and 0 of 0 publishes failed; 0 lapses";
         assertThat(report.getViolationCount()).isZero();
-        assertThat(report.formatSummary()).startsWith("degraded: " + failures + "\n0 violations");
+        assertThat(report.formatSummary()).startsWith("Verdict: degraded; " + failures + "; 0 violations");
         assertThat(report.toJson().fieldNames().next()).isEqualTo("verdict");
         assertThat(report.toJson().at("/verdict/failed_lookup_percent").asDouble())
                 .isEqualTo(38);

@@ -35,11 +35,11 @@ class KernelCountersTest {
         assertThat(counters.countCores()).isEqualTo(3);
         assertThat(counters.readTotals())
                 .isEqualTo(Map.of(
-                        MachineCounter.USER_TICKS, 1003L,
-                        MachineCounter.KERNEL_TICKS, 100L,
-                        MachineCounter.IDLE_TICKS, 2008L,
-                        MachineCounter.DISK_WAIT_TICKS, 16L,
-                        MachineCounter.STOLEN_TICKS, 128L,
+                        MachineCounter.USER_MICROS, 10_030_000L,
+                        MachineCounter.KERNEL_MICROS, 1_000_000L,
+                        MachineCounter.IDLE_MICROS, 20_080_000L,
+                        MachineCounter.DISK_WAIT_MICROS, 160_000L,
+                        MachineCounter.STOLEN_MICROS, 1_280_000L,
                         MachineCounter.UDP_DROPS, 10L));
     }
 
