@@ -84,7 +84,8 @@ public final class Router implements AutoCloseable {
         this.key = identity.key();
         this.apiToken = apiToken;
         UdpSocket socket = resources.getSocket();
-        environment = resources.createEnvironment();
+        operationMetrics = new OperationMetrics();
+        environment = resources.createEnvironment().withTracer(operationMetrics.getTracer());
         this.dispatcher = dispatcher;
         duplicateDetector = new DuplicateDetector(environment, resources.createOwnPublishObserver());
         node = new RouterNode(
@@ -96,7 +97,6 @@ public final class Router implements AutoCloseable {
         ProtocolLogger protocolLogger = new ProtocolLogger();
         node.getMembership()
                 .addListener(() -> protocolLogger.logChange(node.getMembership().getProtocolStatus()));
-        operationMetrics = new OperationMetrics();
         dispatcher.setPublishRefusalListener(
                 refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));
         RouterSampler sampler = new RouterSampler(

@@ -253,6 +253,9 @@ class RouterTest {
                         "netdb_role{role=\"floodfill\"} 1.0",
                         "netdb_floodfill_answers_total",
                         "netdb_floodfill_busy_replies_total");
+        for (String cause : List.of("response", "version_fsync")) {
+            assertThat(metrics).containsPattern("netdb_wait_seconds_total.cause=\"" + cause + "\". [0-9.]*[1-9]");
+        }
         assertThat(monitor.getLoad().join().lookupsPerSecond()).isPositive();
         assertThat(metrics + monitor.getConsoleState().join())
                 .doesNotContain(

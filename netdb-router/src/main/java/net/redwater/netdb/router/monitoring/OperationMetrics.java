@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.OperationResult.Status;
+import net.redwater.netdb.core.runtime.Tracer;
 import net.redwater.netdb.router.runtime.SystemClock;
 
 /** Outcomes and latency of the lookups and publishes that applications make through one router. Thread-safe. */
@@ -31,6 +32,7 @@ public final class OperationMetrics {
                     0.001, 0.002, 0.004, 0.008, 0.015, 0.03, 0.06, 0.125, 0.25, 0.375, 0.5, 0.75, 1, 1.5, 2.5, 5, 10)
             .withoutExemplars()
             .build();
+    private final WaitMetrics waits = new WaitMetrics(System::nanoTime);
     private final CallFailureMonitor lookupFailures = new CallFailureMonitor("lookups");
     private final CallFailureMonitor publishFailures = new CallFailureMonitor("publishes");
 
@@ -44,6 +46,11 @@ public final class OperationMetrics {
                 publishes.initLabelValues(formatLabel(status));
             }
         }
+    }
+
+    /** Returns the sink for the waits of the router's core. */
+    public Tracer getTracer() {
+        return waits;
     }
 
     /** Starts timing a lookup, and returns the callback for its result. Only the first result counts. */
@@ -80,7 +87,12 @@ public final class OperationMetrics {
     }
 
     List<MetricSnapshot> collectMetrics() {
-        return List.of(lookups.collect(), publishes.collect(), lapseWarnings.collect(), lookupDuration.collect());
+        return List.of(
+                lookups.collect(),
+                publishes.collect(),
+                lapseWarnings.collect(),
+                lookupDuration.collect(),
+                waits.collectMetric());
     }
 
     ClassicHistogramBuckets getLatencyBuckets() {

@@ -59,11 +59,13 @@ public final class HostHistory {
         recorders.values().forEach(RouterRecorder::finishRecording);
     }
 
-    /** Ends recording and returns the publishes of this host. */
+    /** Ends recording and returns the publishes of this host. They go to every other host, which has no use for their parts. */
     public PublishHistory getPublishes() {
         finishRecording();
         List<Operation> publishes = new ArrayList<>();
-        recorders.values().forEach(recorder -> recorder.forEachPublish(publishes::add));
+        recorders
+                .values()
+                .forEach(recorder -> recorder.forEachPublish(publish -> publishes.add(publish.withoutLatencyParts())));
         return new PublishHistory(publishes);
     }
 

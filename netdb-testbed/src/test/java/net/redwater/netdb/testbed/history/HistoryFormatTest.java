@@ -20,6 +20,8 @@ import net.jqwik.api.Property;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.testbed.trace.LatencyPart;
+import net.redwater.netdb.testbed.trace.LatencyParts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +49,10 @@ class HistoryFormatTest {
                         0,
                         index,
                         -7,
-                        "no tunnel"),
+                        "no tunnel",
+                        LatencyParts.NONE
+                                .addMicros(LatencyPart.NETWORK_TRANSIT, index)
+                                .addMicros(LatencyPart.UNEXPLAINED, version / 2)),
                 new Operation(
                         3, SyntheticRecords.KEY, 1, timeMicros, 2, outcome, 0, timeMicros / 1000, -1, version, ""));
         assertThat(OperationLog.decode(OperationLog.encode(operations))).isEqualTo(operations);
