@@ -295,10 +295,13 @@ final class AttemptScheduler {
     }
 
     private Wait getWait() {
-        if (attempts.getCount() > 0) {
-            return Wait.FURTHER_ATTEMPT;
+        if (attempts.getCount() == 0) {
+            return state == State.AWAITING_TUNNEL ? Wait.TUNNEL : Wait.PERMIT;
         }
-        return state == State.AWAITING_TUNNEL ? Wait.TUNNEL : Wait.PERMIT;
+        if (attempts.isLatestPending()) {
+            return Wait.RETRY_AFTER_SILENCE;
+        }
+        return refused ? Wait.RETRY_AFTER_REFUSAL : Wait.RETRY_AFTER_RESPONSE;
     }
 
     private void sendAttempt(Tunnel tunnel) {

@@ -103,6 +103,10 @@ final class SentAttempts {
         return attempt.index() == attempts.size() - 1;
     }
 
+    boolean isLatestPending() {
+        return getLatest().pending;
+    }
+
     boolean isPreviousPending(Attempt attempt) {
         return attempt.index() > 0 && attempts.get(attempt.index() - 1).pending;
     }

@@ -122,7 +122,7 @@ final class SharedLookups {
             } else {
                 OperationResult result = Objects.requireNonNullElseGet(
                         timeoutResult, () -> TimeoutCause.describeTimeout(context, true, 0, 0));
-                call.span.resume(started ? Wait.CALL_START : Wait.PERMIT, () -> finishCall(call, result));
+                call.span.join(started ? Wait.CALL_START : Wait.PERMIT, () -> finishCall(call, result));
             }
         }
 

@@ -10,8 +10,12 @@ public enum Wait {
     PERMIT,
     /** An operation, for the table and the tunnel of its first attempt. */
     TUNNEL,
-    /** An operation, from one attempt until the next or until its timeout. */
-    FURTHER_ATTEMPT,
+    /** An operation, from an attempt that has no response yet until the next one, or until its timeout. */
+    RETRY_AFTER_SILENCE,
+    /** Likewise, from an attempt whose response did not suffice. */
+    RETRY_AFTER_RESPONSE,
+    /** Likewise, from an attempt that has ended, once a relay or a replica has refused the operation. */
+    RETRY_AFTER_REFUSAL,
     /** An attempt, for its response. */
     RESPONSE,
     /** A lookup, for the fsync of the version that it returns (R2). */

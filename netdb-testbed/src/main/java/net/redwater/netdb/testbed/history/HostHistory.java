@@ -59,13 +59,11 @@ public final class HostHistory {
         recorders.values().forEach(RouterRecorder::finishRecording);
     }
 
-    /** Ends recording and returns the publishes of this host. They go to every other host, which has no use for their parts. */
+    /** Ends recording and returns the publishes of this host. */
     public PublishHistory getPublishes() {
         finishRecording();
         List<Operation> publishes = new ArrayList<>();
-        recorders
-                .values()
-                .forEach(recorder -> recorder.forEachPublish(publish -> publishes.add(publish.withoutLatencyParts())));
+        recorders.values().forEach(recorder -> recorder.forEachPublish(publishes::add));
         return new PublishHistory(publishes);
     }
 

@@ -165,7 +165,9 @@ final class BreakdownFigure {
             case RECORD_TRANSFER -> "#5ad1c5";
             case PROXY_BATCH -> "#a1d99b";
             case PROXY_ATTESTATION -> "#31a354";
-            case FURTHER_ATTEMPTS -> "#d7301f";
+            case FURTHER_ATTEMPTS_SILENCE -> "#d7301f";
+            case FURTHER_ATTEMPTS_RESPONSE -> "#fc9272";
+            case FURTHER_ATTEMPTS_REFUSAL -> "#7f0000";
             case VERSION_FSYNC -> "#ffe14d";
             case RECORD_FSYNC -> "#b8a000";
             case COUNTER_ANNOUNCEMENT -> "#f7b6d2";

@@ -52,7 +52,7 @@ final class HtmlReport {
         }
         html.append("</table>\n");
         SegmentTable.createAll(root).forEach(table -> html.append(table.renderHtml()));
-        html.append("<h2>Latency and load over time</h2>\n").append(chartSvg);
+        html.append("<h2>Latency and load over time</h2>\n").append(chartSvg).append(BreakdownFigure.renderHtml(root));
         for (FindingKind kind : FindingKind.values()) {
             List<String> descriptions = findings.getDescriptions(kind);
             if (!descriptions.isEmpty()) {

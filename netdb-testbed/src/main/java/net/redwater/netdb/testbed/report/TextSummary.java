@@ -42,9 +42,10 @@ final class TextSummary {
                             "{/failed_on_impaired_hosts} on impaired hosts, {/failed_on_other_hosts} on others until {/failures_on_other_hosts_until_s} s"));
         }
         lines.add(createLine("Lookup latency", root.path("lookups"), LATENCY));
-        lines.addAll(BreakdownFigure.createLines(root));
+
         lines.add(
                 createLine("  of successes", root.path("lookups"), "p50 {/success_p50_ms}, p99 {/success_p99_ms} ms"));
+        lines.addAll(BreakdownFigure.createLines(root));
         lines.add(createLine("Latency floor", root.path("baseline_latency_ms"), "p50 {/p50}, p99 {/p99} ms"));
         if (root.has("measured_baseline_latency_ms")) {
             lines.add(

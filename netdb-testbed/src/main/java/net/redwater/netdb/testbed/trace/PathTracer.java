@@ -104,7 +104,9 @@ public final class PathTracer implements Tracer {
         return switch (wait) {
             case CALL_START, PERMIT -> LatencyPart.ORIGIN_WAIT;
             case TUNNEL -> LatencyPart.TUNNEL_WAIT;
-            case FURTHER_ATTEMPT -> LatencyPart.FURTHER_ATTEMPTS;
+            case RETRY_AFTER_SILENCE -> LatencyPart.FURTHER_ATTEMPTS_SILENCE;
+            case RETRY_AFTER_RESPONSE -> LatencyPart.FURTHER_ATTEMPTS_RESPONSE;
+            case RETRY_AFTER_REFUSAL -> LatencyPart.FURTHER_ATTEMPTS_REFUSAL;
             case VERSION_FSYNC -> LatencyPart.VERSION_FSYNC;
             case CELL_REPAIR -> LatencyPart.CELL_REPAIR;
             case TASK_QUEUE -> LatencyPart.HOST_QUEUE;
@@ -145,7 +147,7 @@ public final class PathTracer implements Tracer {
             if (path != null && path.hasSameCall(spanPath)) {
                 continueWith(relabelLinkDelay(path, wait), pathEndMicros, task);
             } else if (path != null
-                    && wait == Wait.CALL_RESULT
+                    && (wait == Wait.CALL_START || wait == Wait.CALL_RESULT)
                     && path.originIndex() == routerIndex
                     && path.startMicros() > spanPath.startMicros()) {
                 // A later call's operation has answered this call too.

@@ -31,6 +31,9 @@ class AttributionTest {
     private static final String UNEQUAL_LINKS = "link_rtt_ms = [20, 200]";
     private static final String LOAD = "lookups_per_second = 100, missing_key_percent = 30, zipf_exponent = 0";
 
+    /** Lookups that take 10 s still find their router without another, and so wait for no permit. */
+    private static final String SPARSE_LOAD = "lookups_per_second = 2";
+
     @Test
     void missingKeyOnEqualLinksTakesFourRoundTripsAndNothingElse() {
         JsonNode json = simulate(EQUAL_LINKS, LOAD, "");
@@ -127,10 +130,10 @@ class AttributionTest {
         JsonNode json = simulate(
                 EQUAL_LINKS, LOAD, "event = [{ at = \"10s\", kind = \"crash\", role = \"relay\", percent = 15 }]");
 
-        assertThat(getMillis(json.at("/segments/0/latency_breakdown/median"), "further_attempts"))
+        assertThat(getMillis(json.at("/segments/0/latency_breakdown/median"), "further_attempts_silence"))
                 .isZero();
         assertThat(findLargestDelay(json.at("/segments/1/latency_breakdown/slowest_percent")))
-                .isEqualTo("further_attempts");
+                .isEqualTo("further_attempts_silence");
     }
 
     @Test
@@ -141,21 +144,32 @@ class AttributionTest {
                 "event = [{ at = \"0s\", kind = \"misbehave\", mode = \"drop\", role = \"floodfill\", percent = 10 }]");
 
         JsonNode slowest = json.at("/latency_breakdown/missing_keys/slowest_percent");
-assertThat(getMillis(slowest, "link_delay")).isCloseTo(400, within(0.5));
-assertThat(getMillis(slowest, "fan_out_timeout")).isPositive();
-assertThat(getMillis(slowest, "quorum_wait")).isGreaterThan(90);
+        assertThat(getMillis(slowest, "link_delay")).isCloseTo(400, within(0.5));
+        assertThat(getMillis(slowest, "fan_out_timeout")).isPositive();
+        assertThat(getMillis(slowest, "quorum_wait")).isGreaterThan(90);
     }
 
     @Test
     void failedLookupCountsTenSeconds() {
         JsonNode json = simulate(
                 EQUAL_LINKS,
-                LOAD,
+                SPARSE_LOAD,
                 "event = [{ at = \"0s\", kind = \"misbehave\", mode = \"drop\", role = \"floodfill\", percent = 100 }]");
 
         JsonNode median = json.at("/latency_breakdown/median");
         assertThat(median.path("mean_ms").asDouble()).isCloseTo(10_000, within(0.1));
         assertThat(getMillis(median, "failure_penalty")).isBetween(300.0, 1000.0);
+        assertThat(findLargestDelay(median)).isEqualTo("further_attempts_response");
+    }
+
+    @Test
+    void busyReplicasCostFurtherAttemptsAfterRefusals() {
+        JsonNode json = simulate(
+                EQUAL_LINKS,
+                SPARSE_LOAD,
+                "event = [{ at = \"0s\", kind = \"misbehave\", mode = \"busy\", role = \"floodfill\", percent = 100 }]");
+
+        assertThat(findLargestDelay(json.at("/latency_breakdown/median"))).isEqualTo("further_attempts_refusal");
     }
 
     @Test
@@ -196,6 +210,7 @@ assertThat(getMillis(slowest, "quorum_wait")).isGreaterThan(90);
     @Test
     void pathsCrossRealSockets(@TempDir Path directory) throws IOException {
         String scenario = """
+                setup = "3s"
                 warmup = "3s"
                 duration = "4s"
                 network = { routers = 30, floodfills = 12, services = 4, link_rtt_ms = [40, 40] }
@@ -208,7 +223,10 @@ assertThat(getMillis(slowest, "quorum_wait")).isGreaterThan(90);
 
         JsonNode median = json.at("/latency_breakdown/other_keys/median");
         assertThat(json.at("/lookups/by_status/FOUND").asLong()).isPositive();
-        assertThat(getMillis(median, "link_delay")).isCloseTo(160, withinPercentage(10));
+        // In a network of this size a last relay may be a replica, whose own reply is then the first.
+        assertThat(getMillis(median, "link_delay")).isBetween(110.0, 170.0);
+        assertThat(getMillis(median, "link_delay") + getMillis(median, "quorum_wait"))
+                .isGreaterThan(150);
         assertThat(getMillis(median, "network_transit")).isPositive();
         assertThat(getMillis(median, "computation")).isPositive();
         assertExplained(json);

@@ -11,7 +11,7 @@ class BreakdownHistogramTest {
         BreakdownHistogram slowHost = new BreakdownHistogram();
         addOperations(fastHost, 500, 100_000, LatencyPart.LINK_DELAY);
         addOperations(slowHost, 495, 200_000, LatencyPart.HOST_QUEUE);
-        addOperations(slowHost, 5, 1_000_000, LatencyPart.FURTHER_ATTEMPTS);
+        addOperations(slowHost, 5, 1_000_000, LatencyPart.FURTHER_ATTEMPTS_SILENCE);
 
         fastHost.addAll(slowHost);
 
@@ -19,11 +19,11 @@ class BreakdownHistogramTest {
         assertThat(fastHost.computeMeanMicros(45, 55))
                 .containsEntry(LatencyPart.LINK_DELAY, 50_000L)
                 .containsEntry(LatencyPart.HOST_QUEUE, 100_000L)
-                .containsEntry(LatencyPart.FURTHER_ATTEMPTS, 0L);
+                .containsEntry(LatencyPart.FURTHER_ATTEMPTS_SILENCE, 0L);
         assertThat(fastHost.computeMeanMicros(99, 100))
                 .containsEntry(LatencyPart.LINK_DELAY, 0L)
                 .containsEntry(LatencyPart.HOST_QUEUE, 100_000L)
-                .containsEntry(LatencyPart.FURTHER_ATTEMPTS, 500_000L);
+                .containsEntry(LatencyPart.FURTHER_ATTEMPTS_SILENCE, 500_000L);
     }
 
     @Test

@@ -16,9 +16,9 @@ class PathTracerTest {
         Span span = startCall(0, 10);
 
         nowMicros = 1000;
-        tracer.runTimer(700, () -> span.resume(Wait.FURTHER_ATTEMPT, () -> finishCall(0)));
+        tracer.runTimer(700, () -> span.resume(Wait.RETRY_AFTER_SILENCE, () -> finishCall(0)));
 
-        assertThat(result).hasToString("{late_timers=310, further_attempts=690}");
+        assertThat(result).hasToString("{late_timers=310, further_attempts_silence=690}");
     }
 
     @Test
