@@ -44,6 +44,7 @@ each decision; [docs](../docs) has the current ones.
 - [A restriction that outlives one call](reader-restrictions.md)
 - [A client remembers a delegation without a time limit](retired-delegations.md)
 - [A withdrawal that needs no knowledge, and one deadline per publish](withdrawal.md)
+- [Schedules that show no restart](unlinkable-schedules.md)
 - [Why service keys are not blinded](blinded-keys.md)
 
 ## Overload

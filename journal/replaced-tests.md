@@ -574,3 +574,12 @@ Services of a scenario used to call the unchecked publish on an exact schedule. 
 |---|---|---|---|
 | `ScenarioDriverTest.loadEventMultipliesBothRatesWhileItLasts` | 20, 80 and 20 publishes in three windows | Each of the 20 services publishes at least 1, 4 and 1 times, at intervals of 9 to 10 s, exactly 2.5 s, and 9 to 10 s | A router renews up to a tenth early, so a window can hold a second publish. |
 | `CombinedFaultsTest.readersAreSuspendedIntoAnotherEpoch` | No violation on one seed | No other violation in 12 runs, and a failed publish in at most 7. A second test expects that failure as bug 521. | **Weaker for publishes.** It used to test a path that no service takes. With the host's lookup, 5 of 30 seeds fail a publish; without it none did. |
+
+## Tests that used a restart to trigger a publish
+
+A restart [no longer publishes a live record](unlinkable-schedules.md), so these tests waited for the defect. Their assertions and timeouts are unchanged.
+
+| Test | Change |
+|---|---|
+| `RouterTest.republishesRegisteredServiceAcrossRestartsUntilUnregistered`, `HttpApiServerTest.registeredServiceIsRepublishedAfterRestartUntilWithdrawn`, `OverlayApiTest.optionsAreMergedLimitedAndPublishedAfterRestart`, and `unsavedWideningIsSavedAfterARestart` and `registrationThatCannotBePublishedIsAProblemUntilItIsRemoved` of `ServiceRegistryTest` | They delete the stored schedules before that restart, so the publish comes at once. `UnlinkableScheduleTest` has the renewal and its rejection with a stored schedule. |
+| `DevnetLifecycleIT` | Its service lifetime is 2 minutes, so the regular renewal comes within its timeout. |

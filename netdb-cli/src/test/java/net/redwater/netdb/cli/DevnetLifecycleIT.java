@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Stops and restarts the smallest devnet, with services that must continue to be republished. */
 final class DevnetLifecycleIT {
-    private static final Object[] OPTIONS = {"--floodfills", 3, "--routers", 4};
+    private static final Object[] OPTIONS = {"--floodfills", 3, "--routers", 4, "--service-lifetime", "2m"};
     private static final String ENTRY_POINT = TestService.GATEWAY + ":1";
 
     @TempDir

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class PublishRequestsTest {
     private final List<JsonNode> requests = new CopyOnWriteArrayList<>();
 
+    private final List<String> uris = new CopyOnWriteArrayList<>();
+
     @TempDir
     private Path directory;
 
@@ -52,6 +54,7 @@ final class PublishRequestsTest {
                             endpoint));
         });
         server.createContext("/v1", exchange -> {
+            uris.add(exchange.getRequestURI().toString());
             requests.add(new ObjectMapper().readTree(exchange.getRequestBody()));
             String status = requests.size() == 1 ? "UNAVAILABLE" : "REJECTED";
             sendResponse(exchange, "{\"status\":\"" + status + "\",\"message\":\"mock result\"}\n");
@@ -72,6 +75,13 @@ final class PublishRequestsTest {
         assertThat(requests)
                 .map(request -> request.path("widen_readers").asBoolean())
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void reconnectionResumesTheSchedule() {
+        runPublish(TestService.GATEWAY + ":1", "--keep-alive").assertBadInput("mock result");
+
+        assertThat(uris).containsExactly("/v1/publications", "/v1/publications?resume=true");
     }
 
     @Test

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RouterRecord;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
@@ -55,6 +56,13 @@ final class DuplicateDetector implements Interceptors {
         return new PublishObserver(record -> {}, callback)
                 .andThen(publishObserver)
                 .andThen(observer);
+    }
+
+    @Override
+    public void handleRetainedRecord(SignedRecord record) {
+        savedVersion = record.getHeader().version();
+        publishObserver.signatureListener().accept(record);
+        publishObserver.callback().accept(new OperationResult.Saved(record, true));
     }
 
     void scheduleLookup(RouterNode node) {

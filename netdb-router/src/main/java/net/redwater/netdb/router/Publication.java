@@ -2,6 +2,7 @@ package net.redwater.netdb.router;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
@@ -25,15 +26,15 @@ public final class Publication implements AutoCloseable {
             DurabilityGate gate,
             ServicePublisher publisher,
             PublicationObserver observer,
-            ServiceRecord record,
             HostRole role,
-            ReaderPolicy policy) {
+            BiConsumer<ServicePublisher, Consumer<PublishResult>> firstCall) {
         this.role = role;
         this.dispatcher = dispatcher;
         this.gate = gate;
         this.publisher = publisher;
         routerCloseListener = dispatcher.addCloseListener(() -> observer.handleResult(CallDispatcher.CLOSED));
-        this.firstResult = dispatcher.submitFirstPublish(createUpdate(record, policy), observer);
+        this.firstResult = dispatcher.submitFirstPublish(
+                callback -> firstCall.accept(publisher, gate.guardCall(callback)), observer);
     }
 
     /** Returns the result of the first publish. If the network failed it, the router keeps retrying. */

@@ -11,8 +11,8 @@ import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.router.config.PrivateFiles;
 
 /**
- * Detects a restore of the whole data directory, which no file in it can show. A clean stop notes the last version of the router's own
- * record, so a higher one in the network proves that the router has run since. A crash leaves no note, and raises no false alarm.
+ * Detects a restore of the whole data directory, which no file in it can show. A clean stop notes the highest version of the router's own
+ * record and of its run marker, so a higher one in the network proves that the router has run since. A crash leaves no note, and raises no false alarm.
  */
 final class RestoreDetector implements AutoCloseable {
     private final Path file;
@@ -20,8 +20,9 @@ final class RestoreDetector implements AutoCloseable {
     /** 0 if the last run has left no note. */
     private final long stopVersion;
 
-    private volatile long lastSignedVersion;
-    private volatile boolean hasSaved;
+    private final VersionBound ownRecord = new VersionBound();
+    private final VersionBound runMarker = new VersionBound();
+    private volatile boolean usesRunMarker;
 
     /** Durably empties {@code file}, which is outdated from the first signature on. */
     RestoreDetector(Path file) throws IOException {
@@ -39,28 +40,67 @@ final class RestoreDetector implements AutoCloseable {
 
     /** Returns the observer for each publish of the router's own record. It runs on the loop. */
     PublishObserver createObserver() {
-        return new PublishObserver(
-                record -> lastSignedVersion = record.getHeader().version(),
-                result -> hasSaved = hasSaved || result instanceof OperationResult.Saved);
+        return ownRecord.createObserver();
+    }
+
+    /** Like {@link #createObserver}, for the run marker. Without this call, the router has never had one. */
+    PublishObserver createRunMarkerObserver() {
+        usesRunMarker = true;
+        return runMarker.createObserver();
+    }
+
+    /** {@code previousMarker} is the result of a lookup of the run marker, before this run has signed one. */
+    void handlePreviousRunMarker(OperationResult previousMarker) {
+        if (previousMarker instanceof OperationResult.Found found) {
+            runMarker.recordNewestVersion(found.record().getHeader().version());
+        } else if (previousMarker instanceof OperationResult.NotFound) {
+            runMarker.recordNewestVersion(1);
+        }
     }
 
     boolean hasStopVersion() {
         return stopVersion != 0;
     }
 
-    /** {@code previousRecord} is the result of a lookup of the router's own record, before this run's first publish. */
+    /** {@code previousRecord} is the result of a lookup of the router's own record or run marker, before this run has replaced it. */
     boolean isRestoreProven(OperationResult previousRecord) {
         return hasStopVersion()
                 && previousRecord instanceof OperationResult.Found found
                 && found.record().getHeader().version() > stopVersion;
     }
 
-    /** Runs after the loop has stopped. Only a save shows that this run's versions exceed those of all earlier runs. */
+    /** Runs after the loop has stopped. */
     @Override
     public void close() throws IOException {
-        long version = hasSaved ? lastSignedVersion : lastSignedVersion == 0 ? stopVersion : 0;
-        if (version != 0) {
-            PrivateFiles.replaceFile(file, Long.toString(version));
+        long ownVersion = ownRecord.getVersion();
+        long markerVersion = usesRunMarker ? runMarker.getVersion() : ownVersion;
+        if (ownVersion != 0 && markerVersion != 0) {
+            PrivateFiles.replaceFile(file, Long.toString(Math.max(ownVersion, markerVersion)));
+        }
+    }
+
+    /** The highest version of one key in the network. */
+    private final class VersionBound {
+        private volatile long highestVersion;
+
+        /** Whether a save or a lookup has shown that no earlier run has a higher version. */
+        private volatile boolean isConfirmed;
+
+        PublishObserver createObserver() {
+            return new PublishObserver(
+                    record -> highestVersion =
+                            Math.max(highestVersion, record.getHeader().version()),
+                    result -> isConfirmed = isConfirmed || result instanceof OperationResult.Saved);
+        }
+
+        void recordNewestVersion(long version) {
+            highestVersion = version;
+            isConfirmed = true;
+        }
+
+        /** Returns 0 if it is unknown. */
+        long getVersion() {
+            return isConfirmed ? highestVersion : highestVersion == 0 ? stopVersion : 0;
         }
     }
 }

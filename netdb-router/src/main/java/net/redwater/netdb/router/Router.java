@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
@@ -126,6 +128,9 @@ public final class Router implements AutoCloseable {
         }
         node.start(resources.isFirstStart());
         services.start();
+        if (!resources.isFirstStart()) {
+            node.replaceRunMarker(resources::handlePreviousRunMarker, resources.createRunMarkerObserver());
+        }
         sampler.start();
         duplicateDetector.scheduleLookup(node);
     }
@@ -237,6 +242,36 @@ public final class Router implements AutoCloseable {
             HostRole role,
             ReaderPolicy policy,
             PublicationObserver observer) {
+        Objects.requireNonNull(policy, "policy");
+        return openPublication(
+                service,
+                record,
+                role,
+                observer,
+                (publisher, callback) -> publisher.keepAlive(record, role, policy, callback));
+    }
+
+    /**
+     * Like {@link #publish}, for the start of an application or a reconnection. If this router's last save of an equal {@code record} is live,
+     * that is the first result, and the next publish comes on that record's schedule. So its time shows no restart.
+     */
+    public Publication resumePublication(
+            ServiceIdentity service, ServiceRecord record, HostRole role, PublicationObserver observer) {
+        return openPublication(
+                service,
+                record,
+                role,
+                observer,
+                (publisher, callback) -> publisher.resumeHosting(record, role, callback));
+    }
+
+    private Publication openPublication(
+            ServiceIdentity service,
+            ServiceRecord record,
+            HostRole role,
+            PublicationObserver observer,
+            BiConsumer<ServicePublisher, Consumer<PublishResult>> firstCall) {
+        Objects.requireNonNull(record, "record");
         Objects.requireNonNull(role, "role");
         Objects.requireNonNull(observer, "observer");
         dispatcher.requireTaskCapacity();
@@ -246,9 +281,8 @@ public final class Router implements AutoCloseable {
                 durabilityGate,
                 createPublisher(service, durabilityGate.guardObserver(asyncObserver)),
                 asyncObserver,
-                record,
                 role,
-                policy);
+                firstCall);
     }
 
     /** Like {@link #publish}, but the record is not republished, and expires after the network's service lifetime. */

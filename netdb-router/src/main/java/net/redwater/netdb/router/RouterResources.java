@@ -127,6 +127,10 @@ final class RouterResources implements AutoCloseable {
         return restoreDetector.createObserver();
     }
 
+    PublishObserver createRunMarkerObserver() {
+        return restoreDetector.createRunMarkerObserver();
+    }
+
     /** Returns whether the router's record in the network must be passed to {@link #handlePreviousRecord} before it is replaced. */
     boolean needsPreviousRecord() {
         return hadRegistrations && restoreDetector.hasStopVersion();
@@ -137,6 +141,11 @@ final class RouterResources implements AutoCloseable {
         if (hadRegistrations && restoreDetector.isRestoreProven(result)) {
             registryStorage.reportRestore();
         }
+    }
+
+    void handlePreviousRunMarker(OperationResult result) {
+        restoreDetector.handlePreviousRunMarker(result);
+        handlePreviousRecord(result);
     }
 
     MirroredRow getOptionsMirror() {

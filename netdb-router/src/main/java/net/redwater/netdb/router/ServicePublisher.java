@@ -165,6 +165,16 @@ final class ServicePublisher {
         });
     }
 
+    /** Like {@link #keepAlive}, but continues the schedule of {@code record} if this router has saved it. */
+    void resumeHosting(ServiceRecord record, HostRole role, Consumer<PublishResult> callback) {
+        if (acquireOwnership(record).isPresent()) {
+            keepAlive(record, role, ReaderPolicy.KEEP_RESTRICTION, callback);
+            return;
+        }
+        hostedRecord = record;
+        Objects.requireNonNull(publisher).resumeService(record, role, new ResultListener(callback));
+    }
+
     boolean hasPendingWidening() {
         return publisher != null && publisher.findPendingWidening().isPresent();
     }
@@ -244,6 +254,11 @@ final class ServicePublisher {
                 LOG.warn("A service is not published: {}", RejectionReason.READERS_WIDENED.getDescription());
             }
             blockedByRestriction = blocked;
+            reportResult(ResultMapper.toPublishResult(result));
+        }
+
+        @Override
+        public void handleRetainedResult(OperationResult result) {
             reportResult(ResultMapper.toPublishResult(result));
         }
 

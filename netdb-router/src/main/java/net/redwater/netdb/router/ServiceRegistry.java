@@ -162,7 +162,12 @@ public final class ServiceRegistry {
     void start() {
         for (RegistrationStore.Row row : store.loadRows()) {
             Registration registration = new Registration(row);
-            registration.publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {});
+            if (row.pendingWidening().isPresent()) {
+                registration.publishRecord(row, ReaderPolicy.KEEP_RESTRICTION, result -> {});
+            } else {
+                registrations.put(row.service().address(), registration);
+                registration.publisher.resumeHosting(row.record(), row.role(), result -> {});
+            }
             registration.publisher.restoreReaders();
         }
     }

@@ -19,6 +19,7 @@ import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.storage.DatabaseFiles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,7 @@ class OverlayApiTest {
     }
 
     @Test
-    void optionsAreMergedLimitedAndPublishedAfterRestart() throws IOException {
+    void optionsAreMergedLimitedAndPublishedAfterRestart() throws Exception {
         long version;
         try (Router router = network.startRouter("options")) {
             assertThat(router.getOptions().replace(Map.of("a", "1", "b", "2")).join())
@@ -60,6 +61,7 @@ class OverlayApiTest {
                             Failure.Rejected.class,
                             rejected -> assertThat(rejected.message()).contains("801", "800"));
         }
+        DatabaseFiles.deleteSchedules(directory.resolve("options/state.db"));
         try (Router router = network.startRouter("options");
                 Client client = router.createClient("reader")) {
             LoopbackNetwork.waitForResult(

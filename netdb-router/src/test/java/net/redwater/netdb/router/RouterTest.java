@@ -146,13 +146,14 @@ class RouterTest {
     }
 
     @Test
-    void republishesRegisteredServiceAcrossRestartsUntilUnregistered() throws IOException {
+    void republishesRegisteredServiceAcrossRestartsUntilUnregistered() throws Exception {
         long firstVersion;
         try (Router host = network.startRouter("host")) {
             assertSaved(host.getServices().register(service, createRecord(1)));
             firstVersion = assertSaved(host.getServices().register(service, createRecord(2)))
                     .version();
         }
+        DatabaseFiles.deleteSchedules(directory.resolve("host/state.db"));
         try (Router host = network.startRouter("host")) {
             assertThat(host.getServices().list().join())
                     .extracting(RegisteredService::record)

@@ -210,7 +210,7 @@ class ServiceRegistryTest {
         host.close();
         assertSaved(
                 network.getFounders().get(0).publishOnce(master, privateRecord).join());
-        restartHost();
+        restartHostWithoutSchedules();
         assertRejected(waitForLastResult(), RejectionReason.READERS_WIDENED);
     }
 
@@ -286,10 +286,10 @@ class ServiceRegistryTest {
     }
 
     @Test
-    void registrationThatCannotBePublishedIsAProblemUntilItIsRemoved() throws IOException {
+    void registrationThatCannotBePublishedIsAProblemUntilItIsRemoved() throws Exception {
         assertSaved(registerService(delegated, 1));
         withdrawOnOtherHost();
-        restartHost();
+        restartHostWithoutSchedules();
 
         LoopbackNetwork.waitUntil(
                 "the host reports the service",
@@ -401,6 +401,12 @@ class ServiceRegistryTest {
     private void restartHost() throws IOException {
         host.close();
         host = network.startRouter(hostName);
+    }
+
+    private void restartHostWithoutSchedules() throws Exception {
+        host.close();
+        DatabaseFiles.deleteSchedules(stateFile);
+        restartHost();
     }
 
     private void waitUntilHealthy() {

@@ -372,9 +372,8 @@ final class SimulatedServiceHost implements NodeCustomizer {
                         gate,
                         createPublisher(service, observer),
                         PublicationObserver.NONE,
-                        record,
                         role,
-                        policy);
+                        (publisher, callback) -> publisher.keepAlive(record, role, policy, callback));
                 firstPublicationCall = call;
                 result = publication.getFirstResult();
             } else {

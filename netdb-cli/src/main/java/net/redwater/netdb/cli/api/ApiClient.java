@@ -119,6 +119,11 @@ public final class ApiClient {
         streamResults("POST", "/v1/publications", request, resultConsumer);
     }
 
+    /** Like {@link #streamPublication}, but the router continues the schedule of its last save of the record. */
+    void resumePublication(JsonNode request, Consumer<JsonNode> resultConsumer) {
+        streamResults("POST", "/v1/publications?resume=true", request, resultConsumer);
+    }
+
     private static String appendTimeout(String uri, CallTimeout timeout) {
         return timeout.isShorterThanDefault() ? uri + (uri.contains("?") ? "&" : "?") + "timeout=" + timeout : uri;
     }

@@ -1,8 +1,10 @@
 package net.redwater.netdb.cli.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
 import net.redwater.netdb.cli.common.OutputException;
@@ -42,20 +44,27 @@ public final class PublishCommand implements Callable<Integer> {
                     output, dataDirectory.createApiClient().publishRecord(request, timeout.getTimeout()));
         }
         timeout.requireAbsent("--keep-alive");
+        AtomicBoolean isReconnecting = new AtomicBoolean();
         Reconnector.streamForever(dataDirectory::createApiClient, output::printProgress, api -> {
-            api.streamPublication(request, result -> {
-                try {
-                    ResultPrinter.reportResult(output, result);
-                } catch (OutputException exception) {
-                    // A full disk under the log must not end the service's publication.
-                    output.printProgress("Still publishing, but " + exception.getMessage() + ".");
-                }
-            });
+            if (isReconnecting.getAndSet(true)) {
+                api.resumePublication(request, this::printResult);
+            } else {
+                api.streamPublication(request, this::printResult);
+            }
             // A reconnection is a new call, whose permission could readmit a client that has been removed since.
             request.remove("widen_readers");
             output.printProgress(
                     "Lost the connection to the router; the record expires unless it returns. Reconnecting.");
         });
         return ExitCodes.SUCCESS;
+    }
+
+    private void printResult(JsonNode result) {
+        try {
+            ResultPrinter.reportResult(output, result);
+        } catch (OutputException exception) {
+            // A full disk under the log must not end the service's publication.
+            output.printProgress("Still publishing, but " + exception.getMessage() + ".");
+        }
     }
 }

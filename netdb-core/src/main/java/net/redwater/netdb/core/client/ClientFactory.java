@@ -30,6 +30,7 @@ public final class ClientFactory {
     private final RecordValidator validator;
     private final VersionMemory versionMemory;
     private final RestrictionMemory restrictionMemory;
+    private final HostedServices hostedServices;
 
     public ClientFactory(
             Environment environment,
@@ -46,6 +47,7 @@ public final class ClientFactory {
         validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
         versionMemory = new VersionMemory(environment, network.parameters());
         restrictionMemory = new RestrictionMemory(environment, network.parameters(), routerIdentity.seed());
+        hostedServices = new HostedServices(environment, network.parameters());
     }
 
     /** Creates a client. The same {@code identityName} on the same router resumes the same memory of versions. */
@@ -65,16 +67,18 @@ public final class ClientFactory {
             ServiceIdentity service, TunnelPool tunnels, UnaryOperator<PublishObserver> interceptor) {
         WorkBudget workBudget = new WorkBudget(environment.clock());
         ClientContext context = createContext(tunnels, workBudget, () -> !workBudget.isRenewalDue());
-        return new Publisher(context, service, versionMemory, restrictionMemory, interceptor);
+        return new Publisher(context, service, versionMemory, restrictionMemory, hostedServices, interceptor);
     }
 
-    /** Creates the publisher of the router's own record. {@code interceptor} decorates the observer of each publish. */
-    public Publisher createDirectPublisher(Channel directChannel, UnaryOperator<PublishObserver> interceptor) {
+    /** Creates the publisher of a router record that names its origin anyway (R11). {@code interceptor} decorates the observer of each publish. */
+    public Publisher createDirectPublisher(
+            RouterIdentity owner, Channel directChannel, UnaryOperator<PublishObserver> interceptor) {
         return new Publisher(
                 createContext(new DirectPool(directChannel)),
-                routerIdentity,
+                owner,
                 versionMemory,
                 restrictionMemory,
+                hostedServices,
                 interceptor);
     }
 

@@ -11,8 +11,11 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ final class HostCoordinator implements PublicationListener {
             RecordSigner signer,
             Publish.Host host,
             Republisher republisher,
+            ScheduleStore.Slot scheduleSlot,
             PublishAction publishAction,
             Cancellable pendingPublishes,
             Supplier<HostCoordinator> latestCoordinator) {}
@@ -65,6 +69,7 @@ final class HostCoordinator implements PublicationListener {
     private final SigningHistory history;
     private final RecordSigner signer;
     private final Republisher republisher;
+    private final ScheduleStore.Slot scheduleSlot;
     private final RecordProbe probe;
     private final HostRole role;
     private final ServiceRecord record;
@@ -134,6 +139,7 @@ final class HostCoordinator implements PublicationListener {
         pendingPublishes = parts.pendingPublishes();
         latestCoordinator = parts.latestCoordinator();
         republisher = parts.republisher();
+        scheduleSlot = parts.scheduleSlot();
         probe = parts.host().probe();
         publishAction = parts.publishAction();
         this.policy = policy;
@@ -177,6 +183,52 @@ final class HostCoordinator implements PublicationListener {
         // The first result may take a check and a publish, but has the timeout of one call.
         firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
         checkRecord();
+    }
+
+    /**
+     * Continues the stored schedule in place of {@link #start}, so that no lookup or publish shows the time of this call (R12). Returns
+     * false if there is none for the newest version that this router knows, or if a publish would be rejected.
+     */
+    boolean tryResume() {
+        if (policy == ReaderPolicy.WIDEN || probe.isKeyRetired() || readers.isWidenedBy(record.authorizedClients())) {
+            return false;
+        }
+        VersionStamp knownStamp =
+                probe.findKnownVersion(signer.getLastVersion()).stamp();
+        SavedVersion save = SavedVersion.load(context, scheduleSlot, record);
+        if (save != null && save.getRecord().getStamp().equals(knownStamp) && history.isOwnStamp(knownStamp)) {
+            active = true;
+            republisher.resume(createPublication(), save);
+            if (role == HostRole.STANDBY) {
+                scheduleCheck(drawDelayMillis(0, STANDBY_CHECK_FRACTION));
+            }
+            return true;
+        }
+        ByteReader waitPayload = scheduleSlot.findPayload(ScheduleStore.Kind.OTHER_HOSTS_RECORD, record);
+        if (role == HostRole.PRIMARY
+                || waitPayload == null
+                || !VersionStamp.read(waitPayload).equals(knownStamp)) {
+            return false;
+        }
+        takeoverMillis = getWallTimeMillis() + lifetimeMillis;
+        firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
+        resumeWaiting(new RecordProbe.Version(knownStamp, waitPayload.readLong(), waitPayload.readLong(), null));
+        return true;
+    }
+
+    /** Only a verified clock tells whether the takeover is due. */
+    private void resumeWaiting(RecordProbe.Version version) {
+        long remainingMillis = computeTakeoverMillis(version) - getWallTimeMillis();
+        if (!context.environment().clock().isVerified() && getWallTimeMillis() < takeoverMillis) {
+            checkTimer = context.schedule(Republisher.CLOCK_POLL_INTERVAL_MILLIS, () -> resumeWaiting(version));
+        } else if (remainingMillis > 0) {
+            takeoverMillis = computeTakeoverMillis(version);
+            waitingForOtherHost = true;
+            scheduleCheck(Math.min(remainingMillis, drawDelayMillis(0, STANDBY_CHECK_FRACTION)));
+            deferToOtherHost(version);
+        } else {
+            checkRecord();
+        }
     }
 
     /** Ends the checks. The republisher is left to the caller, which may hand it to another coordinator. */
@@ -279,6 +331,18 @@ final class HostCoordinator implements PublicationListener {
             // The late result of an earlier call would otherwise stay the host's status for good.
             latestCoordinator.get().listener.handleResult(KEY_RETIRED);
         }
+        warnOfDelegationExpiry(result);
+    }
+
+    /** It confirms no readers, since no replica was asked. */
+    @Override
+    public void handleRetainedResult(OperationResult result) {
+        recordReport();
+        listener.handleRetainedResult(result);
+        warnOfDelegationExpiry(result);
+    }
+
+    private void warnOfDelegationExpiry(OperationResult result) {
         SignedRecord saved = result.getServedRecord();
         Delegation delegation = saved == null ? null : saved.getHeader().delegation();
         if (saved != null
@@ -438,6 +502,7 @@ final class HostCoordinator implements PublicationListener {
             handleResult(new OperationResult.Rejected(reason));
         } else if (version.stamp().version() != reportedVersion) {
             reportedVersion = version.stamp().version();
+            saveWaitingState(version);
             boolean isFirstReport = !hasReported;
             recordReport();
             listener.handleOtherHost(reportedVersion, version.lapseAtMillis(), wasPublishing);
@@ -446,6 +511,24 @@ final class HostCoordinator implements PublicationListener {
                 listener.handleOtherHost(reportedVersion, version.lapseAtMillis(), false);
             }
         }
+    }
+
+    private void saveWaitingState(RecordProbe.Version version) {
+        if (!stopped) {
+            ByteWriter writer = new ByteWriter();
+            version.stamp().write(writer);
+            writer.writeLong(version.lapseAtMillis()).writeLong(version.lifetimeMillis());
+            scheduleSlot.savePayload(
+                    ScheduleStore.Kind.OTHER_HOSTS_RECORD,
+                    record,
+                    computeTakeoverMillis(version),
+                    writer.toByteArray());
+        }
+    }
+
+    private Republisher.Publication createPublication() {
+        return new Republisher.Publication(
+                () -> record, (body, callback) -> publishAction.publishRecord(record, policy, callback), this);
     }
 
     private void startPublishing() {
@@ -457,10 +540,7 @@ final class HostCoordinator implements PublicationListener {
         latest.reportedVersion = 0;
         latest.waitingForOtherHost = false;
         boolean wasRunning = republisher.isRunning();
-        republisher.start(
-                () -> latest.record,
-                (body, callback) -> publishAction.publishRecord(latest.record, latest.policy, callback),
-                latest);
+        republisher.start(latest.createPublication());
         if (!wasRunning) {
             // The publishes may fail without any lookup, and the live record may be another host's or an earlier
             // process's.

@@ -5,6 +5,11 @@ public interface PublicationListener {
     /** Receives the result of every publish, failed ones included. */
     default void handleResult(OperationResult result) {}
 
+    /** Receives the result of an earlier publish again, when its record is known to be live after a restart or an unverified clock. */
+    default void handleRetainedResult(OperationResult result) {
+        handleResult(result);
+    }
+
     /** Warns that republishing is overdue or the delegation is ending, and that the saved record lapses at {@code expiresAtMillis}. */
     default void handleLapseWarning(long expiresAtMillis) {}
 

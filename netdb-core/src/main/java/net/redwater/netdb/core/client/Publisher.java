@@ -15,9 +15,11 @@ import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordBody;
+import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class Publisher {
     /** Null for a router's own record. */
     private final Publish.@Nullable Host host;
 
+    private final ScheduleStore.Slot scheduleSlot;
     private @Nullable HostCoordinator coordinator;
 
     /** A service's calls that have no result yet, by their sequence number. */
@@ -71,6 +74,7 @@ public final class Publisher {
             Identity owner,
             VersionMemory versionMemory,
             RestrictionMemory restrictionMemory,
+            HostedServices services,
             UnaryOperator<PublishObserver> interceptor) {
         this.context = context;
         this.interceptor = interceptor;
@@ -78,7 +82,8 @@ public final class Publisher {
         operations = new OperationTracker(context);
         backoff = new Backoff(
                 context.environment().random(), INITIAL_ATTEMPT_INTERVAL_MILLIS, MAX_ATTEMPT_INTERVAL_MILLIS);
-        republisher = new Republisher(context);
+        scheduleSlot = services.getScheduleStore().getSlot(owner);
+        republisher = new Republisher(context, owner.getLookupTarget().getRecordType(), services, scheduleSlot);
         if (owner instanceof ServiceIdentity service) {
             RecordProbe probe = new RecordProbe(context, service, versionMemory, this::handleObservedRecord);
             host = new Publish.Host(
@@ -124,7 +129,45 @@ public final class Publisher {
     public void keepAlive(Supplier<RecordBody> bodySupplier, PublicationListener listener) {
         stopCoordinator();
         backoff.reset();
-        republisher.start(
+        republisher.start(createUncheckedPublication(bodySupplier, listener));
+    }
+
+    /** Like {@link #keepAlive}, but while a service of this router is off its schedule, it waits for a random delay (R12). */
+    public void keepAliveAfterHostEvent(RouterRecord record, PublicationListener listener) {
+        backoff.reset();
+        republisher.startAfterHostEvent(createUncheckedPublication(() -> record, listener));
+    }
+
+    /** Dates the router's first record a random time back (R12). Call it only if the identity has never published. */
+    public void backdateFirstRecord() {
+        signer.backdateFirstVersion(PublishSchedule.drawFirstRecordAgeMillis(
+                context.environment().random(), context.network().parameters().routerLifetimeMillis()));
+    }
+
+    /** Returns whether the router's record is waiting for that delay. */
+    public boolean isPublishDeferred() {
+        return republisher.isDeferred();
+    }
+
+    /** Returns the stamp of an earlier process's save of {@code record}, if nothing has been signed or started since. */
+    public @Nullable VersionStamp findResumableStamp(RouterRecord record) {
+        SavedVersion save = republisher.isRunning() ? null : SavedVersion.load(context, scheduleSlot, record);
+        return save != null && save.getRecord().getStamp().equals(signer.getLastStamp()) ? signer.getLastStamp() : null;
+    }
+
+    /** Like {@link #keepAlive}, but continues the schedule of the save that {@link #findResumableStamp} has found. */
+    public void resumeRouterRecord(RouterRecord record, PublicationListener listener) {
+        SavedVersion save = SavedVersion.load(context, scheduleSlot, record);
+        if (save == null) {
+            keepAliveAfterHostEvent(record, listener);
+        } else {
+            republisher.resume(createUncheckedPublication(() -> record, listener), save);
+        }
+    }
+
+    private Republisher.Publication createUncheckedPublication(
+            Supplier<RecordBody> bodySupplier, PublicationListener listener) {
+        return new Republisher.Publication(
                 bodySupplier, (body, callback) -> startUncheckedCall(body, new PublishObserver(callback)), listener);
     }
 
@@ -150,14 +193,38 @@ public final class Publisher {
             boolean hasWideningWaited,
             PublicationListener listener) {
         backoff.reset();
-        Publish.Host current = Objects.requireNonNull(host);
         HostCoordinator previous = coordinator;
-        coordinator = new HostCoordinator(
+        coordinator = createCoordinator(record, role, policy, listener);
+        if (policy != ReaderPolicy.WIDEN) {
+            pendingWidening.ifPresent(coordinator::continueWidening);
+        }
+        coordinator.start(previous, hasWideningWaited);
+    }
+
+    /**
+     * Like {@link #hostService}, for a record that this router has hosted before, as in an earlier process. If its last save is live, {@code
+     * listener} gets that result again, and the next publish comes when it would have come without the interruption (R12).
+     */
+    public void resumeService(ServiceRecord record, HostRole role, PublicationListener listener) {
+        if (coordinator == null && callCount == 0 && !getEarlierCalls().hasPendingCall()) {
+            coordinator = createCoordinator(record, role, ReaderPolicy.KEEP_RESTRICTION, listener);
+            if (!coordinator.tryResume()) {
+                coordinator.start(null, false);
+            }
+        } else {
+            hostService(record, role, ReaderPolicy.KEEP_RESTRICTION, listener);
+        }
+    }
+
+    private HostCoordinator createCoordinator(
+            ServiceRecord record, HostRole role, ReaderPolicy policy, PublicationListener listener) {
+        return new HostCoordinator(
                 context,
                 new HostCoordinator.Parts(
                         signer,
-                        current,
+                        Objects.requireNonNull(host),
                         republisher,
+                        scheduleSlot,
                         (hostedRecord, hostedPolicy, callback) ->
                                 enqueueCall(hostedRecord, hostedPolicy, currentRoleCheck, callback),
                         this::cancelHostedCalls,
@@ -166,10 +233,6 @@ public final class Publisher {
                 record,
                 policy,
                 listener);
-        if (policy != ReaderPolicy.WIDEN) {
-            pendingWidening.ifPresent(coordinator::continueWidening);
-        }
-        coordinator.start(previous, hasWideningWaited);
     }
 
     /** Returns the wall time of the call that permitted the hosted record to widen the readers, until that permission ends. */
@@ -219,6 +282,7 @@ public final class Publisher {
             startUncheckedCall(null, new PublishObserver(callback));
             return;
         }
+        scheduleSlot.deletePayload();
         // A delegation that is issued after the result must not be from the second that the withdrawal retires.
         long deadlineMillis = context.getMonotonicMillis() + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
         Consumer<OperationResult> delayedCallback = result -> {

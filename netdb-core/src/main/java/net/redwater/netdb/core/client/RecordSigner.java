@@ -45,6 +45,9 @@ final class RecordSigner {
     private final long maxVersion;
     private long highestVersion;
 
+    /** How much earlier than its signature the first version of this key is dated. */
+    private long firstVersionAgeMillis;
+
     /** The highest version that the replicas have shown, or saved, or that was signed after a lookup; 0 if none. */
     private long knownVersion;
 
@@ -95,6 +98,11 @@ final class RecordSigner {
                         new ByteReader(crypto.deriveKey(owner.seed(), "netdb clock offset")).readLong(),
                         parameters.maxClockSkewMillis() / SKEW_PER_OFFSET)
                 : 0;
+    }
+
+    /** The key must never have signed, on any disk: replicas in a gap trust a router's clock to exceed its earlier versions (R7). */
+    void backdateFirstVersion(long ageMillis) {
+        firstVersionAgeMillis = ageMillis;
     }
 
     /** Makes later versions exceed that of {@code record}, which the replicas have shown or saved. */
@@ -156,6 +164,10 @@ final class RecordSigner {
      */
     SignedRecord signRecord(byte[] body, boolean changesReaders) {
         long nowMillis = getPublishTimeMillis();
+        if (firstVersionAgeMillis > 0 && getPreviousVersion() == 0) {
+            knownVersion = Math.max(1, nowMillis - firstVersionAgeMillis);
+            return signVersion(body, knownVersion, knownVersion);
+        }
         return signKnownVersion(
                 body,
                 changesReaders

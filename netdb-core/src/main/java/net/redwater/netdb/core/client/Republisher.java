@@ -4,11 +4,10 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RecordBody;
-import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;
-import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +17,7 @@ import org.jspecify.annotations.Nullable;
  * before it would lapse.
  */
 final class Republisher {
-    /** A record lives 1.1 times the longest republish interval; the shortest is a tenth less. */
-    private static final double MAX_INTERVAL_FRACTION = 1 / 1.1;
-
-    private static final double MIN_INTERVAL_FRACTION = 0.9 * MAX_INTERVAL_FRACTION;
-    private static final long MIN_INTERVAL_MILLIS = 1000;
     private static final double WARNING_FRACTION = 0.95;
-
-    /** While the saved record is live, a retry waits for at most this fraction of its remaining lifetime. */
-    private static final double MAX_RETRY_DELAY_FRACTION = 1.0 / 8;
 
     private static final long INITIAL_RETRY_DELAY_MILLIS = 1000;
     private static final long MAX_RETRY_DELAY_MILLIS = 24_000;
@@ -35,14 +26,33 @@ final class Republisher {
     /** Applies while the wall time is recently advanced, because the record is unreadable from the moment when that is undone. */
     private static final long ADVANCED_CLOCK_CHECK_INTERVAL_MILLIS = 250;
 
-    /**
-     * A host learns of a new table or time from polls, which floodfills see. A random delay of more than the poll interval keeps
-     * the time of the publish from identifying the poll, and from coinciding with the host's other services (R12).
-     */
-    private static final long MAX_REPAIR_DELAY_MILLIS = 30_000;
+    static final long CLOCK_POLL_INTERVAL_MILLIS = 100;
+
+    /** A timer that is later than this has been delayed by a pause or a suspend, like those of the host's other records. */
+    private static final long MAX_TIMER_DELAY_MILLIS = 1000;
+
+    /** A router's record reacts to an event of its host within this time of a service's record. */
+    private static final long EVENT_WINDOW_MILLIS = 60_000;
+
+    private static final OperationResult CLOCK_UNVERIFIED = new OperationResult.Unavailable(
+            "the saved record may have expired: this router cannot reach most floodfills, or they do not confirm its clock");
 
     private final ClientContext context;
     private final Backoff backoff;
+    private final PublishSchedule schedule;
+    private final HostedServices services;
+    private final ScheduleStore.Slot scheduleSlot;
+    private final RecordType recordType;
+
+    /** The publish time after which the last save is overdue. */
+    private long dueTimeMillis = Long.MIN_VALUE;
+
+    /** Until this monotonic time, a save that was off the schedule counts as recent. */
+    private long offScheduleUntilMillis = Long.MIN_VALUE;
+
+    /** Until this monotonic time, a router's record waits because of a service. */
+    private long deferredUntilMillis = Long.MIN_VALUE;
+
     private long lapseAtMillis = Long.MIN_VALUE;
     private long nextPublishMillis;
 
@@ -60,23 +70,50 @@ final class Republisher {
 
     private boolean isFailing;
 
-    private record Publication(
+    record Publication(
             Supplier<RecordBody> bodySupplier,
             BiConsumer<RecordBody, Consumer<OperationResult>> publishAction,
             PublicationListener listener) {}
 
-    Republisher(ClientContext context) {
+    /** What the checks of a save have found out about the clock. */
+    private enum ClockState {
+        VERIFIED,
+        UNVERIFIED,
+        /** The listener has been told that the record may have expired. */
+        REPORTED
+    }
+
+    Republisher(
+            ClientContext context, RecordType recordType, HostedServices services, ScheduleStore.Slot scheduleSlot) {
         this.context = context;
+        this.recordType = recordType;
+        this.services = services;
+        this.scheduleSlot = scheduleSlot;
         backoff = new Backoff(context.environment().random(), INITIAL_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
+        schedule = new PublishSchedule(
+                context.environment().random(), context.network().parameters().serviceLifetimeMillis());
     }
 
     /** Replaces the publication. The warning for the record that is already saved stays scheduled. */
-    void start(
-            Supplier<RecordBody> bodySupplier,
-            BiConsumer<RecordBody, Consumer<OperationResult>> publishAction,
-            PublicationListener listener) {
-        publication = new Publication(bodySupplier, publishAction, listener);
+    void start(Publication newPublication) {
+        setPublication(newPublication);
         publishRecord();
+    }
+
+    /** Like {@link #start}, for a router's record that no caller waits for. It is deferred while a service is off its schedule. */
+    void startAfterHostEvent(Publication newPublication) {
+        setPublication(newPublication);
+        publishSeparately();
+    }
+
+    /** Continues the schedule of an earlier process's save, and sends nothing until that is due. */
+    void resume(Publication newPublication, SavedVersion version) {
+        setPublication(newPublication);
+        dueTimeMillis = schedule.computeDueTimeMillis(version);
+        handleLiveRecord(
+                version.getRecord().getHeader().publishTimeMillis() + version.getLifetimeMillis(),
+                version.getLifetimeMillis());
+        scheduleResumption(version, context.getMonotonicMillis() + OperationGuard.CALL_TIMEOUT_MILLIS);
     }
 
     boolean isRunning() {
@@ -85,12 +122,24 @@ final class Republisher {
 
     void stop() {
         publication = null;
+        services.removeRepublisher(this);
+        dueTimeMillis = Long.MIN_VALUE;
         publishTimer.cancel();
         checkTimer.cancel();
         warningTimer.cancel();
         hasSaved = false;
         isFailing = false;
         warningExpiryMillis = 0;
+    }
+
+    /** Returns whether a first or an overdue publish is pending, or has just been saved. */
+    boolean isOffSchedule() {
+        return context.environment().clock().getPublishTimeMillis() > dueTimeMillis
+                || context.getMonotonicMillis() < offScheduleUntilMillis;
+    }
+
+    boolean isDeferred() {
+        return context.getMonotonicMillis() < deferredUntilMillis;
     }
 
     /** A rejection does not count, since it is no fault of the network. */
@@ -113,28 +162,70 @@ final class Republisher {
         }
     }
 
+    private void setPublication(Publication newPublication) {
+        publication = newPublication;
+        if (recordType == RecordType.SERVICE) {
+            services.addRepublisher(this);
+        }
+    }
+
+    private void publishSeparately() {
+        long delayMillis = drawSeparationDelayMillis();
+        if (delayMillis == 0) {
+            publishRecord();
+        } else {
+            checkTimer.cancel();
+            schedulePublish(context.getMonotonicMillis() + delayMillis);
+        }
+    }
+
+    /**
+     * Returns 0 unless this is a router's record, and the event that makes it publish may also show in a service's times. A floodfill
+     * without a live record does not wait: the table shows its return, and a network that restarts needs it as a relay.
+     */
+    private long drawSeparationDelayMillis() {
+        long nowMillis = context.getMonotonicMillis();
+        if (!(Objects.requireNonNull(publication).bodySupplier().get() instanceof RouterRecord record)
+                || (record.floodfill() && nowMillis >= lapseAtMillis)
+                || !services.hasOffScheduleService()) {
+            return 0;
+        }
+        long delayMillis = schedule.drawSeparationDelayMillis();
+        deferredUntilMillis = nowMillis + delayMillis;
+        return delayMillis;
+    }
+
     @SuppressWarnings("ReferenceEquality") // A second start with equal arguments also replaces the publication.
     private void publishRecord() {
         publishTimer.cancel();
         checkTimer.cancel();
+        deferredUntilMillis = Long.MIN_VALUE;
         Publication current = Objects.requireNonNull(publication);
         RecordBody body = current.bodySupplier().get();
-        long startMillis = context.getMonotonicMillis();
+        long callMillis = context.getMonotonicMillis();
         current.publishAction().accept(body, result -> {
-            SignedRecord record = result.getServedRecord();
-            if (isRunning() && record != null) {
+            SavedVersion version = isRunning() && result.getServedRecord() != null
+                    ? SavedVersion.create(context, result, body, callMillis)
+                    : null;
+            if (version != null) {
                 // In a stream of updates, every save may be that of a replaced publication.
-                RecordHeader header = record.getHeader();
-                long lifetimeMillis = Math.min(
-                        header.expiresAtMillis() - header.publishTimeMillis(), body.getShortestLifetimeMillis());
-                scheduleWarning(startMillis, lifetimeMillis, header.publishTimeMillis() + lifetimeMillis);
+                scheduleWarning(version);
                 hasSaved = true;
+                if (version.getStartTimeMillis() > dueTimeMillis) {
+                    offScheduleUntilMillis = context.getMonotonicMillis() + EVENT_WINDOW_MILLIS;
+                }
+                dueTimeMillis = schedule.computeDueTimeMillis(version);
             }
             if (isRunning() && !result.equals(Publish.CANCELLED)) {
-                isFailing = record == null && !(result instanceof OperationResult.Rejected);
+                isFailing = version == null && !(result instanceof OperationResult.Rejected);
             }
-            if (current == publication && record != null) {
-                handleSave(record, body, startMillis);
+            if (current == publication && version != null) {
+                version.store(scheduleSlot, dueTimeMillis);
+                if (recordType == RecordType.ROUTER) {
+                    // A first record is older than its save.
+                    version.restoreWorkBudget();
+                }
+                handleSave(version, schedule.drawRenewalDelayMillis(version));
             } else if (current == publication) {
                 scheduleRetry(result);
             }
@@ -142,34 +233,68 @@ final class Republisher {
         });
     }
 
-    private void handleSave(SignedRecord record, RecordBody body, long startMillis) {
-        RecordHeader header = record.getHeader();
-        long lifetimeMillis = header.expiresAtMillis() - header.publishTimeMillis();
-        backoff.reset();
-        double intervalFraction =
-                context.environment().random().nextDouble(MIN_INTERVAL_FRACTION, MAX_INTERVAL_FRACTION);
-        long intervalMillis = (long) (lifetimeMillis * intervalFraction);
-        Delegation delegation = header.delegation();
-        // Records end with their delegation, so the intervals would shrink toward 0. The next publish reports its
-        // expiry instead.
-        boolean isLastRecord = delegation != null
-                && header.expiresAtMillis() == delegation.getExpiresAtMillis()
-                && lifetimeMillis - intervalMillis < CHECK_INTERVAL_MILLIS;
-        schedulePublish(startMillis + (isLastRecord ? lifetimeMillis + CHECK_INTERVAL_MILLIS : intervalMillis));
-        long entryLifetimeMillis = body.getShortestLifetimeMillis();
-        if (entryLifetimeMillis < lifetimeMillis) {
-            // Before a standby would take over.
-            double usableMillis = Math.max(
-                    entryLifetimeMillis / 2.0,
-                    entryLifetimeMillis
-                            - HostCoordinator.MAX_TAKEOVER_FRACTION
-                                    * context.network().parameters().serviceLifetimeMillis());
-            schedulePublish(startMillis + Math.max(MIN_INTERVAL_MILLIS, (long) (usableMillis * intervalFraction)));
+    /** Only a verified clock tells the record's age. The listener gets a failure if there is none by {@code reportMillis}. */
+    private void scheduleResumption(SavedVersion version, long reportMillis) {
+        checkTimer = context.schedule(CLOCK_POLL_INTERVAL_MILLIS, () -> {
+            PublicationListener listener = Objects.requireNonNull(publication).listener();
+            if (context.environment().clock().isVerified()
+                    && context.membership().findIncompatibility() == null) {
+                resumeSave(version, listener);
+            } else if (context.getMonotonicMillis() < reportMillis) {
+                scheduleResumption(version, reportMillis);
+            } else {
+                scheduleResumption(version, Long.MAX_VALUE);
+                isFailing = true;
+                String mismatch = context.membership().findIncompatibility();
+                listener.handleResult(mismatch == null ? CLOCK_UNVERIFIED : new OperationResult.Unavailable(mismatch));
+            }
+        });
+    }
+
+    private void resumeSave(SavedVersion version, PublicationListener listener) {
+        version.acceptClock();
+        if (version.isUnreadable() || version.getAgeMillis() >= version.getLifetimeMillis()) {
+            warningTimer.cancel();
+            lapseAtMillis = Long.MIN_VALUE;
+            publishSeparately();
+            return;
         }
-        if (startMillis < gapEndMillis) {
+        scheduleWarning(version);
+        hasSaved = true;
+        isFailing = false;
+        version.restoreWorkBudget();
+        handleSave(version, drawResumedDelayMillis(version));
+        listener.handleRetainedResult(version.getResult());
+    }
+
+    private void handleSave(SavedVersion version, long renewalDelayMillis) {
+        backoff.reset();
+        schedulePublish(context.getMonotonicMillis() + renewalDelayMillis, () -> handleRenewalTimeout(version));
+        if (version.getStartMillis() < gapEndMillis) {
             scheduleRepair(gapEndMillis);
         }
-        scheduleCheck(new SavedVersion(context, record, body.resolveLifetimes(header.publishTimeMillis())), true);
+        scheduleCheck(version, ClockState.VERIFIED);
+    }
+
+    /** A late timer is drawn again only once, because on a saturated host every timer is late. */
+    private void handleRenewalTimeout(SavedVersion version) {
+        long nowMillis = context.getMonotonicMillis();
+        if (nowMillis - nextPublishMillis > MAX_TIMER_DELAY_MILLIS) {
+            schedulePublish(nowMillis + drawResumedDelayMillis(version));
+        } else {
+            publishRecord();
+        }
+    }
+
+    private long drawResumedDelayMillis(SavedVersion version) {
+        return Math.max(schedule.drawResumedDelayMillis(version), drawSeparationDelayMillis());
+    }
+
+    private void scheduleWarning(SavedVersion version) {
+        scheduleWarning(
+                version.getStartMillis(),
+                version.getLifetimeMillis(),
+                version.getRecord().getHeader().publishTimeMillis() + version.getLifetimeMillis());
     }
 
     /** {@code startMillis} is the monotonic time at which the record's lifetime began, and {@code expiresAtMillis} a wall time. */
@@ -195,18 +320,27 @@ final class Republisher {
         }
         long nowMillis = context.getMonotonicMillis();
         long limitMillis = nowMillis < lapseAtMillis
-                ? (long) ((lapseAtMillis - nowMillis) * MAX_RETRY_DELAY_FRACTION)
+                ? PublishSchedule.getMaxOverdueDelayMillis(lapseAtMillis - nowMillis)
                 : MAX_RETRY_DELAY_MILLIS;
-        schedulePublish(nowMillis + backoff.generateDelayMillis(limitMillis));
+        // After an outage of the host, the next retry of each of its records succeeds.
+        boolean isHostOffline = !context.membership().isReady()
+                || context.membership().isIsolated()
+                || !context.environment().clock().isVerified();
+        schedulePublish(nowMillis
+                + Math.max(backoff.generateDelayMillis(limitMillis), isHostOffline ? drawSeparationDelayMillis() : 0));
     }
 
     private void schedulePublish(long monotonicMillis) {
-        nextPublishMillis = monotonicMillis;
-        publishTimer.cancel();
-        publishTimer = context.schedule(monotonicMillis - context.getMonotonicMillis(), this::publishRecord);
+        schedulePublish(monotonicMillis, this::publishRecord);
     }
 
-    private void scheduleCheck(SavedVersion version, boolean clockVerified) {
+    private void schedulePublish(long monotonicMillis, Runnable task) {
+        nextPublishMillis = monotonicMillis;
+        publishTimer.cancel();
+        publishTimer = context.schedule(monotonicMillis - context.getMonotonicMillis(), task);
+    }
+
+    private void scheduleCheck(SavedVersion version, ClockState clockState) {
         boolean isAdvanced = context.environment()
                         .clock()
                         .getRecentAdjustmentMillis(
@@ -214,14 +348,23 @@ final class Republisher {
                 > context.network().parameters().maxClockSkewMillis();
         checkTimer = context.schedule(
                 isAdvanced || version.isFutureDated() ? ADVANCED_CLOCK_CHECK_INTERVAL_MILLIS : CHECK_INTERVAL_MILLIS,
-                () -> checkSave(version, clockVerified));
+                () -> checkSave(version, clockState));
     }
 
-    private void checkSave(SavedVersion version, boolean clockWasVerified) {
-        boolean clockVerified = context.environment().clock().isVerified();
-        // The host may have been suspended for longer than the record lives, so the listener must get a current result.
-        if ((!clockVerified && !clockWasVerified) || version.haveEntryPointsExpired() || version.isFutureDated()) {
+    private void checkSave(SavedVersion version, ClockState clockState) {
+        if (version.isUnreadable()) {
             publishRecord();
+            return;
+        }
+        PublicationListener listener = Objects.requireNonNull(publication).listener();
+        if (!context.environment().clock().isVerified()) {
+            // The host may have been suspended for longer than the record lives, so the listener must get a current
+            // result. A publish would be saved when the clock is verified, together with the host's other records
+            // (R12).
+            scheduleCheck(version, clockState == ClockState.VERIFIED ? ClockState.UNVERIFIED : ClockState.REPORTED);
+            if (clockState == ClockState.UNVERIFIED) {
+                listener.handleResult(CLOCK_UNVERIFIED);
+            }
             return;
         }
         long nowMillis = context.getMonotonicMillis();
@@ -231,12 +374,14 @@ final class Republisher {
         } else if (version.hasClockMoved()) {
             scheduleRepair(nowMillis);
         } else {
-            scheduleCheck(version, clockVerified);
+            scheduleCheck(version, ClockState.VERIFIED);
+            if (clockState == ClockState.REPORTED) {
+                listener.handleRetainedResult(version.getResult());
+            }
         }
     }
 
     private void scheduleRepair(long earliestMillis) {
-        long delayMillis = context.environment().random().nextLong(MAX_REPAIR_DELAY_MILLIS);
-        schedulePublish(Math.min(nextPublishMillis, earliestMillis + delayMillis));
+        schedulePublish(Math.min(nextPublishMillis, earliestMillis + schedule.drawRepairDelayMillis()));
     }
 }

@@ -58,13 +58,16 @@ final class WorkBudget {
                 : offer.earlyUpdateBits;
     }
 
+    /** {@code saveMillis} is a monotonic time, which may precede this process. */
+    void recordSave(RoutingKey routingKey, RecordHeader header, long saveMillis) {
+        dueAtMillis = saveMillis + (long) (DUE_FRACTION * (double) header.getLifetimeMillis());
+        lapseAtMillis = saveMillis + header.getLifetimeMillis();
+        offers.put(routingKey, new Offer(dueAtMillis, EARLY_UPDATE_BITS));
+    }
+
     void recordResult(RoutingKey routingKey, OperationResult result) {
         if (result instanceof OperationResult.Saved saved) {
-            RecordHeader header = saved.record().getHeader();
-            double lifetimeMillis = (double) (header.expiresAtMillis() - header.publishTimeMillis());
-            dueAtMillis = clock.getMonotonicMillis() + (long) (DUE_FRACTION * lifetimeMillis);
-            lapseAtMillis = clock.getMonotonicMillis() + (long) lifetimeMillis;
-            offers.put(routingKey, new Offer(dueAtMillis, EARLY_UPDATE_BITS));
+            recordSave(routingKey, saved.record().getHeader(), clock.getMonotonicMillis());
         } else if (result instanceof OperationResult.Busy) {
             offers.computeIfPresent(
                     routingKey,

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.node;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
@@ -30,6 +31,9 @@ public interface Interceptors {
     default PublishObserver interceptOwnPublish(PublishObserver observer) {
         return observer;
     }
+
+    /** Receives the router's own record of an earlier process, if this one continues its schedule in place of a first publish. */
+    default void handleRetainedRecord(SignedRecord record) {}
 
     /** Returns the pool that an identity uses in place of {@code pool}. */
     default TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {

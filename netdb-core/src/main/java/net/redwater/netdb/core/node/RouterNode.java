@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.directory.RelayRecord;
@@ -22,6 +23,7 @@ import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.MembershipStatus;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.PathDelay;
+import net.redwater.netdb.core.presence.OwnRecord;
 import net.redwater.netdb.core.presence.Presence;
 import net.redwater.netdb.core.presence.PresenceSettings;
 import net.redwater.netdb.core.presence.PresenceStatus;
@@ -29,6 +31,7 @@ import net.redwater.netdb.core.presence.RecentDestinations;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.DestinationPolicy;
@@ -60,6 +63,7 @@ public final class RouterNode {
 
     private final Environment environment;
     private final NetworkDefinition network;
+    private final RouterIdentity identity;
     private final RecordKey routerKey;
     private final Interceptors interceptors;
     private final Exchange exchange;
@@ -67,6 +71,7 @@ public final class RouterNode {
     private final Membership membership;
     private final FloodfillServer floodfillServer;
     private final ClientFactory clientFactory;
+    private final OwnRecord ownRecord;
     private final Presence presence;
     private final TunnelManager tunnelManager;
     private final Counter malformedDatagramCounter;
@@ -97,6 +102,7 @@ public final class RouterNode {
                         loadControl.getTransport(), DestinationPolicy.of(network), metered.metrics()));
         this.network = network;
         this.interceptors = interceptors;
+        this.identity = identity;
         routerKey = identity.key();
         exchange = new Exchange(
                 environment.withRandomStream("exchange"),
@@ -128,6 +134,10 @@ public final class RouterNode {
                 options.maxRecordCount());
         clientFactory =
                 new ClientFactory(environment.withRandomStream("client"), network, identity, membership, loadControl);
+        ownRecord = new OwnRecord(
+                clientFactory.createDirectPublisher(identity, directChannel, interceptors::interceptOwnPublish),
+                callback -> clientFactory.createDirectClient(directChannel).lookup(routerKey, callback),
+                interceptors::handleRetainedRecord);
         presence = new Presence(
                 environment.withRandomStream("presence"),
                 parameters,
@@ -142,7 +152,7 @@ public final class RouterNode {
                 directChannel,
                 loadControl,
                 destinations,
-                clientFactory.createDirectPublisher(directChannel, interceptors::interceptOwnPublish),
+                ownRecord,
                 () -> computeRoutingKey(routerKey));
         tunnelManager = new TunnelManager(
                 environment.withRandomStream("tunnel"), parameters, identity, presence, exchange, membership);
@@ -168,6 +178,7 @@ public final class RouterNode {
         tunnelManager.start();
         if (isFirstStart) {
             exchange.recordFirstStart();
+            ownRecord.recordFirstStart();
         } else {
             membership.recordRestart();
         }
@@ -249,6 +260,29 @@ public final class RouterNode {
     /** Looks up this router's own record, without a tunnel. */
     public void lookupOwnRecord(Consumer<OperationResult> callback) {
         clientFactory.createDirectClient(exchange.getDirectChannel()).lookup(routerKey, callback);
+    }
+
+    /**
+     * Looks up the run marker, and then replaces it. That is an empty router record under a key that only this router can derive. Its version
+     * shows that the router has run, which the public record must not show (R12).
+     */
+    public void replaceRunMarker(Consumer<OperationResult> previousCallback, PublishObserver observer) {
+        RouterIdentity marker = RouterIdentity.derive(
+                environment.crypto(), environment.crypto().deriveKey(identity.seed(), "netdb run marker"));
+        Channel channel = exchange.getDirectChannel();
+        Publisher publisher = clientFactory.createDirectPublisher(marker, channel, observer::andThen);
+        RouterRecord record = new RouterRecord(marker.encryptionKeyPair().getPublicKey(), null, false, Map.of());
+        clientFactory.createDirectClient(channel).lookup(marker.key(), previous -> {
+            previousCallback.accept(previous);
+            publisher.keepAlive(() -> record, new PublicationListener() {
+                @Override
+                public void handleResult(OperationResult result) {
+                    if (result instanceof OperationResult.Saved) {
+                        publisher.close();
+                    }
+                }
+            });
+        });
     }
 
     /**

@@ -7,8 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
-import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.FloodfillState;
@@ -35,14 +33,18 @@ public final class Presence implements RelaySource {
     private final PresenceContext context;
     private final PresenceSettings settings;
     private final Membership membership;
-    private final Publisher publisher;
+    private final OwnRecord ownRecord;
     private final FloodfillPolicy policy;
     private final RelaySampler sampler;
     private final ReachabilityMonitor monitor;
     private final EndpointMonitor endpointMonitor;
     private final long createdAtMillis;
 
+    /** That of the next publish. A request outlasts the wait for the endpoint. */
+    private OwnRecord.Cause pendingCause = OwnRecord.Cause.HOST_EVENT;
+
     private boolean joined;
+    private boolean isStarted;
     private boolean isPublishPaused;
     private @Nullable Endpoint ownEndpoint;
     private @Nullable Endpoint optedInEndpoint;
@@ -63,11 +65,11 @@ public final class Presence implements RelaySource {
             Channel directChannel,
             LoadControl loadControl,
             RecentDestinations recentDestinations,
-            Publisher publisher,
+            OwnRecord ownRecord,
             Supplier<RoutingKey> routingKeySupplier) {
         this.settings = settings;
         this.membership = membership;
-        this.publisher = publisher;
+        this.ownRecord = ownRecord;
         context = new PresenceContext(
                 environment,
                 parameters,
@@ -102,9 +104,10 @@ public final class Presence implements RelaySource {
 
     /** Call it after membership has started. */
     public void start() {
+        isStarted = true;
         monitor.loadPreviousResult();
         membership.addListener(this::handleMembershipChange);
-        membership.setRecordLossListener(this::republishRecord);
+        membership.setRecordLossListener(this::requestPublish);
         handleMembershipChange();
         if (settings.floodfillMode() == FloodfillMode.AUTO) {
             schedulePolicyCheck();
@@ -120,8 +123,8 @@ public final class Presence implements RelaySource {
     public void setOptions(Map<String, String> newOptions, Consumer<OperationResult> listener) {
         options = newOptions;
         resultListener = listener;
-        if (advertisement != null) {
-            publishRecord(advertisement);
+        if (isStarted) {
+            requestPublish();
         }
     }
 
@@ -157,7 +160,9 @@ public final class Presence implements RelaySource {
 
     /** Returns the published endpoint, unless the floodfills probe it as that of a member. */
     private @Nullable Endpoint findUnlistedEndpoint() {
-        return advertisement == null || findListedEndpoint() != null ? null : advertisement.endpoint();
+        return advertisement == null || ownRecord.isDeferred() || findListedEndpoint() != null
+                ? null
+                : advertisement.endpoint();
     }
 
     private void handleMembershipChange() {
@@ -204,7 +209,12 @@ public final class Presence implements RelaySource {
         }
     }
 
-    /** Floodfills without router records serve no relay sample, so no router that starts could build a tunnel. */
+    /** Also follows a loss of records: floodfills without them serve no relay sample, so no router that starts could build a tunnel. */
+    private void requestPublish() {
+        pendingCause = OwnRecord.Cause.REQUEST;
+        republishRecord();
+    }
+
     private void republishRecord() {
         if (advertisement != null) {
             publishRecord(advertisement);
@@ -221,13 +231,9 @@ public final class Presence implements RelaySource {
                 current.floodfill(),
                 options,
                 membership.getOwnExtensions());
-        Consumer<OperationResult> listener = resultListener;
-        publisher.keepAlive(() -> record, new PublicationListener() {
-            @Override
-            public void handleResult(OperationResult result) {
-                listener.accept(result);
-            }
-        });
+        OwnRecord.Cause cause = pendingCause;
+        pendingCause = OwnRecord.Cause.HOST_EVENT;
+        ownRecord.publishRecord(record, cause, resultListener);
     }
 
     private FloodfillPolicy.Decision makeDecision() {

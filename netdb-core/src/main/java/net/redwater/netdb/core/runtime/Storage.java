@@ -4,8 +4,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Durable key-value tables. Writes to one table are applied in the order of their calls. A router's host repeats a failed write or
- * deletion until it is durable, except a {@link #put} to {@link Table#RECORDS}. Only a stop loses it, or, for {@link Table#RECORDS}, {@link Table#RETIREMENTS} and
- * {@link Table#VERSIONS}, the limit on waiting rows.
+ * deletion until it is durable, except a {@link #put} to {@link Table#RECORDS}. Only a stop loses it, or, for {@link Table#RECORDS}, {@link Table#RETIREMENTS},
+ * {@link Table#VERSIONS} and {@link Table#SCHEDULES}, the limit on waiting rows.
  */
 public interface Storage {
     /** The tables of one router. Their names are part of the stored format. */
@@ -20,6 +20,8 @@ public interface Storage {
         VERSIONS,
         /** The readers of each restricted service that this router has hosted, under keyed hashes. */
         RESTRICTIONS,
+        /** The last save of each republished record, encrypted under its key (R12). */
+        SCHEDULES,
         /** The floodfill table. */
         MEMBERSHIP,
         /** Small values under ASCII names, such as the first hops. */

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.router.CallTimeout;
@@ -24,7 +25,7 @@ record ServiceRoutes(Router router) {
         routes.addRoute(HttpMethod.GET, "/v1/services", request -> listServices());
         routes.addRoute(HttpMethod.DELETE, "/v1/services/*", this::removeService, "withdraw", "timeout");
         routes.addRoute(HttpMethod.POST, "/v1/withdrawals", this::withdrawRecord, "timeout");
-        routes.addRoute(HttpMethod.POST, "/v1/publications", this::streamPublication);
+        routes.addRoute(HttpMethod.POST, "/v1/publications", this::streamPublication, "resume");
     }
 
     private CompletableFuture<ApiResponse> registerService(ApiRequest request) {
@@ -59,17 +60,21 @@ record ServiceRoutes(Router router) {
 
     private CompletableFuture<ApiResponse> removeService(ApiRequest request) {
         ServiceAddress address = ServiceAddress.parse(request.pathParameter());
-        String withdraw = request.findQueryParameter("withdraw").orElse("true");
-        return switch (withdraw) {
-            case "true" -> withdrawService(address, request.parseTimeout());
-            case "false" -> {
-                if (request.findQueryParameter("timeout").isPresent()) {
-                    throw new IllegalArgumentException("timeout is set, but withdraw=false publishes nothing");
-                }
-                yield unregisterService(address);
-            }
-            default -> throw new IllegalArgumentException("withdraw is \"" + withdraw + "\", expected true or false");
-        };
+        if (parseFlag(request, "withdraw", true)) {
+            return withdrawService(address, request.parseTimeout());
+        }
+        if (request.findQueryParameter("timeout").isPresent()) {
+            throw new IllegalArgumentException("timeout is set, but withdraw=false publishes nothing");
+        }
+        return unregisterService(address);
+    }
+
+    private static boolean parseFlag(ApiRequest request, String name, boolean defaultValue) {
+        String value = request.findQueryParameter(name).orElse(Boolean.toString(defaultValue));
+        if (!value.equals("true") && !value.equals("false")) {
+            throw new IllegalArgumentException(name + " is \"" + value + "\", expected true or false");
+        }
+        return value.equals("true");
     }
 
     private CompletableFuture<ApiResponse> unregisterService(ServiceAddress address) {
@@ -110,6 +115,11 @@ record ServiceRoutes(Router router) {
 
     private CompletableFuture<ApiResponse> streamPublication(ApiRequest request) {
         PublishRequest publish = PublishRequest.parse(request.body());
+        HostRole role = publish.role().orElse(HostRole.PRIMARY);
+        boolean resumes = parseFlag(request, "resume", false);
+        if (resumes && publish.policy() == ReaderPolicy.WIDEN) {
+            throw new IllegalArgumentException("widen_readers is set, but resume=true keeps the readers");
+        }
         return CompletableFuture.completedFuture(new StreamingResponse(subscriber -> {
             PublicationObserver observer = new PublicationObserver() {
                 @Override
@@ -117,12 +127,9 @@ record ServiceRoutes(Router router) {
                     subscriber.accept(publish.encodeResult(result));
                 }
             };
-            Publication publication = router.publish(
-                    publish.identity(),
-                    publish.record(),
-                    publish.role().orElse(HostRole.PRIMARY),
-                    publish.policy(),
-                    observer);
+            Publication publication = resumes
+                    ? router.resumePublication(publish.identity(), publish.record(), role, observer)
+                    : router.publish(publish.identity(), publish.record(), role, publish.policy(), observer);
             return publication::close;
         }));
     }

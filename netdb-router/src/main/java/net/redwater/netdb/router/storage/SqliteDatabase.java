@@ -225,7 +225,10 @@ public final class SqliteDatabase implements AutoCloseable {
 
         /** The keys of two tables change with the traffic, so a long failure of the disk would fill the heap with them. */
         private static RetryPolicy getRetryPolicy(Table table) {
-            return table == Table.RECORDS || table == Table.RETIREMENTS || table == Table.VERSIONS
+            return table == Table.RECORDS
+                            || table == Table.RETIREMENTS
+                            || table == Table.VERSIONS
+                            || table == Table.SCHEDULES
                     ? RetryPolicy.WITHIN_LIMIT
                     : RetryPolicy.ALWAYS;
         }

@@ -72,6 +72,11 @@ paths:
     post:
       operationId: streamPublication
       summary: Publish and republish a service for as long as this connection stays open.
+      parameters:
+        - name: resume
+          in: query
+          description: If true and the router's last save of an equal record is live, that is the first result, and its schedule continues. Use it to reconnect. It excludes widen_readers.
+          schema: { type: boolean, default: false }
       requestBody: { $ref: "#/components/requestBodies/Publish" }
       responses:
         "200":

@@ -26,6 +26,7 @@ import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.config.ClientKeyFile;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.storage.DatabaseFiles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -290,6 +291,7 @@ final class HttpApiServerTest {
                     .get("version")
                     .asLong();
         }
+        DatabaseFiles.deleteSchedules(directory.resolve("host/state.db"));
         try (Router host = network.startRouter("host");
                 HttpApiServer hostServer = HttpApiServer.start(host)) {
             ValidatingApiClient hostApi = new ValidatingApiClient(hostServer, host.getApiToken());
@@ -332,6 +334,20 @@ final class HttpApiServerTest {
             assertThat(result.findValuesAsText("tunnel_id")).containsExactly("2");
         }
         api.callOperation("withdrawService", address, 200);
+    }
+
+    @Test
+    void resumedPublicationReportsTheEarlierSave() throws Exception {
+        JsonNode saved = api.callOperation("registerService", createBody(1), 200);
+        api.callOperation("withdrawService", saved.get("address").asText() + "?withdraw=false", 200);
+        ValidatingApiClient resumingApi = api.withQuery("resume=true");
+
+        api.withQuery("resume=yes").callOperation("streamPublication", createBody(1), 400);
+        resumingApi.callOperation("streamPublication", createBody(1).put("widen_readers", true), 400);
+        assertThat(resumingApi
+                        .callOperation("streamPublication", createBody(1), 200)
+                        .get("version"))
+                .isEqualTo(saved.get("version"));
     }
 
     @Test

@@ -36,7 +36,11 @@ final class ValidatingApiClient {
 
     /** Returns a client that adds the query parameter {@code timeout} to each request. */
     ValidatingApiClient withTimeout(String timeout) throws IOException {
-        return new ValidatingApiClient(baseUri, token, "?timeout=" + timeout);
+        return withQuery("timeout=" + timeout);
+    }
+
+    ValidatingApiClient withQuery(String parameters) throws IOException {
+        return new ValidatingApiClient(baseUri, token, "?" + parameters);
     }
 
     JsonNode callOperation(String operationId, int expectedStatus) throws Exception {

@@ -22,6 +22,14 @@ public final class DatabaseFiles {
         return new String(bytes, StandardCharsets.ISO_8859_1);
     }
 
+    /** Makes the next start publish each record at once, as if it were due. No router may have {@code file} open. */
+    public static void deleteSchedules(Path file) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
+                Statement statement = connection.createStatement()) {
+            statement.execute("DELETE FROM entries WHERE table_name = 'SCHEDULES'");
+        }
+    }
+
     /** Copies the rows that meet the SQL {@code condition}. No router may have either file open. */
     public static void copyRows(Path source, Path target, String condition) throws SQLException {
         try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + target);

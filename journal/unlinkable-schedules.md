@@ -1,0 +1,56 @@
+# Schedules that show no restart
+
+## Problem
+
+A router published its own record and all of its services when it started. On real processes, with 8 floodfills and 5 relays, 20 of 20 services were dated 0.6 to 2.4 s after
+their host's record, in both of 2 restarts. Anyone can read these times. A resume from suspend did the same, and so did a clock that stayed unverified for 10 s.
+
+## Rule (R12)
+
+1. No event of a host moves a saved record's next lookup or publish, unless it has made the record overdue or wrong.
+2. An overdue record draws its own delay from the time that it has left. A lapsed service publishes at once.
+3. While a service is off its schedule, the router's own record goes off its schedule only after a random delay, or for a call.
+
+## The observer's anonymity set (calculated)
+
+60,000 routers publish every 3,420 s on average, which is 17.5 records a second. An observer keeps the routers whose record is dated within a window W of the service's, which
+are a share W / 3,420 s. Each further event multiplies the other candidates by that share. The last column assumes that a router goes off its schedule once a day, and that the observer tracks all intervals.
+
+| Case | W | Other candidates after 1, 2 and 3 events | Among off-schedule routers only |
+|---|---|---|---|
+| Before: any restart | 3 s | 53; 0.05; 0 | 2.1; 0 |
+| After: the service is on its schedule, or the router's record is | None | 60,000 each time | The host is not among them, or the service gives no time |
+| After: both are off their schedules | 330 s | 5,800; 560; 54 | 230; 0.9 |
+
+An outage of D seconds makes a service overdue if it covers the rest of its renewal window, 540 to 600 s after its publish. That has the probability E[max(0, D - U(0, 60 s))] / 570 s: 0.15% for
+10 s, 5% for a minute and 47% for 5 minutes. The router's record, with a window of 360 s, becomes overdue in 0.004%, 0.15% and 3.7% of them. Both were 100%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A random delay of up to 30 s at each start | W = 30 s leaves 526, then 4.6 candidates. Rejected. |
+| Derive the due time from the remembered version | No new row, but that memory cannot tell a saved version from a signed one, or whether the registration has changed since. A crash would leave a service dark for 10 minutes. Rejected. |
+| Look each service up at the start | The burst shows the start to the replicas, and links the services that share one. Rejected. The price: what another host did during the outage is noticed at the next publish, as on a running host. |
+| **Store the last save** | The record, its replicas and a checksum of the registration, encrypted under the key. A restored row is only ever due earlier. It counts only if its stamp is the newest that the router has signed or seen. |
+| Store the due time too | Needless. A new draw between now and the end of the window has the distribution of the first draw, given that it has not come yet. |
+| Let the restored save permit a conditional version | The row may be a backup from before a removal of readers. Rejected: the first renewal needs its lookup, as before (R16). |
+| Spread lapsed services over 30 s | At one long outage per service and day, 1.7 services return each second: 52 candidates instead of 5, and two outages still link them. Not worth a longer outage. |
+| A first renewal at a random time, after several registrations at once | The first records show the link anyway. One renewal later two such services are 24 s apart (standard deviation), among 263 records a second. Not worth an extra publish. |
+| Date every off-schedule router record back, in place of a delay | My first choice, since it costs no availability. But a replica in a gap acknowledges a router's version because its clock places it above all earlier saves (R7), and after a rollback a backdated one is not. Only an identity's **first record** is backdated. |
+| **Delay the router's record** by up to half a service lifetime | Only while a service is off its schedule, so other routers lose nothing. A floodfill without a live record does not wait, because a network that restarts needs its relays. |
+
+## What the unchanged router record broke
+
+| Depended on a publish at each start | Now |
+|---|---|
+| A restored router replaced the record of its later run | A direct lookup must find the stored stamp. Its replicas see the start, as they did before. |
+| The detection of a restored directory compared the record's version | Each restart publishes a run marker, an empty router record under a derived key, once. It costs what the router's record did. |
+| The detection of a second process with the same identity | Unchanged if their records differ. Two firewalled copies are detected only after the next renewal. |
+| A renewal's priority under overload | It is restored from the row. |
+
+## What remains
+
+- Services that lapse together return together. [The threat model](../docs/threat-model.md#linking-a-service-to-its-host) lists the rest.
+- The first start after an upgrade has no rows, and publishes all services at once. The router's record then waits.
+- A relay's start is visible to anyone who pings it. Only a service that stays on its schedule is safe from that observer.
