@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test of which one assertion holds only for most random draws. It always runs {@link #runCount} times, each
- * with another salt of the random streams. Any other failure, in any run, fails the test.
+ * Marks a test of which one assertion holds only for most random draws. It runs with another salt of the random streams each
+ * time, until {@link #runCount} runs have ended or the remaining ones cannot exceed the limit. Any other failure, in any run, fails the test.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

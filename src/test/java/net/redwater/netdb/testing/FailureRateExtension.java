@@ -14,7 +14,8 @@ final class FailureRateExtension extends SaltedRunInterceptor {
 
     static void limitFailures(Run run, FailureRate rate) throws Throwable {
         List<AssertionError> failures = new ArrayList<>();
-        for (int runIndex = 0; runIndex < rate.runCount(); runIndex++) {
+        int minPassCount = rate.runCount() - rate.maxFailureCount();
+        for (int runIndex = 0; runIndex < rate.runCount() && runIndex - failures.size() < minPassCount; runIndex++) {
             run.findFailure(runIndex, rate.failure()).ifPresent(failures::add);
         }
         if (failures.size() > rate.maxFailureCount()) {

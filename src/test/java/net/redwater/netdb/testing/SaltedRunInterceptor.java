@@ -15,7 +15,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Lets an extension repeat a test with other salts of the random streams. A repetition has a new instance of the test
- * class, without injected fields. The salt is a system property, so a JVM must run its tests sequentially.
+ * class, without injected fields.
  */
 abstract class SaltedRunInterceptor implements InvocationInterceptor {
     /** Keeps the repetitions under nearby values of the property distinct. */
@@ -63,23 +63,23 @@ abstract class SaltedRunInterceptor implements InvocationInterceptor {
     }
 
     private static void repeatTest(ReflectiveInvocationContext<Method> method, ExtensionContext context, int runIndex) {
-        long initialSalt = SeededRandom.readSalt();
-        long salt = initialSalt + runIndex * SALT_STRIDE;
-        System.setProperty(SeededRandom.SALT_PROPERTY, Long.toString(salt));
+        long salt = SeededRandom.readSalt() + runIndex * SALT_STRIDE;
         try {
-            Object instance = ReflectionSupport.newInstance(context.getRequiredTestClass());
-            try {
-                invokeAnnotated(context, instance, BeforeEach.class, HierarchyTraversalMode.TOP_DOWN);
-                ReflectionSupport.invokeMethod(
-                        method.getExecutable(), instance, method.getArguments().toArray());
-            } finally {
-                invokeAnnotated(context, instance, AfterEach.class, HierarchyTraversalMode.BOTTOM_UP);
-            }
+            SeededRandom.runWithSalt(salt, () -> invokeOnNewInstance(method, context));
         } catch (AssertionError | RuntimeException failure) {
             failure.addSuppressed(new AssertionError("in the run with -D" + SeededRandom.SALT_PROPERTY + "=" + salt));
             throw failure;
+        }
+    }
+
+    private static void invokeOnNewInstance(ReflectiveInvocationContext<Method> method, ExtensionContext context) {
+        Object instance = ReflectionSupport.newInstance(context.getRequiredTestClass());
+        try {
+            invokeAnnotated(context, instance, BeforeEach.class, HierarchyTraversalMode.TOP_DOWN);
+            ReflectionSupport.invokeMethod(
+                    method.getExecutable(), instance, method.getArguments().toArray());
         } finally {
-            System.setProperty(SeededRandom.SALT_PROPERTY, Long.toString(initialSalt));
+            invokeAnnotated(context, instance, AfterEach.class, HierarchyTraversalMode.BOTTOM_UP);
         }
     }
 

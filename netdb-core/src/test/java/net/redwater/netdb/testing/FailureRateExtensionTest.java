@@ -46,7 +46,7 @@ class FailureRateExtensionTest {
     @Test
     void oneOtherFailureFailsTheTest() {
         assertThatThrownBy(() -> FailureRateExtension.limitFailures(
-                        runIndex -> assertThat(runIndex).as("stale answer").isLessThan(3), readAnnotation()))
+                        runIndex -> assertThat(runIndex).as("stale answer").isZero(), readAnnotation()))
                 .hasMessageContaining("stale answer");
     }
 

@@ -13,6 +13,8 @@ public final class SeededRandom implements RandomGenerator {
     /** The system property whose integer value changes every draw of every instance. The default is 0. */
     public static final String SALT_PROPERTY = "netdb.test.random_salt";
 
+    private static final ThreadLocal<Long> THREAD_SALT = new ThreadLocal<>();
+
     private final long seed;
     private final SplittableRandom generator;
     private final Map<String, SeededRandom> streams = new HashMap<>();
@@ -27,7 +29,21 @@ public final class SeededRandom implements RandomGenerator {
         return create(seed, readSalt());
     }
 
+    /** Runs {@code task} with {@code salt} in place of the property's value, on this thread only. */
+    public static void runWithSalt(long salt, Runnable task) {
+        THREAD_SALT.set(salt);
+        try {
+            task.run();
+        } finally {
+            THREAD_SALT.remove();
+        }
+    }
+
     public static long readSalt() {
+        Long threadSalt = THREAD_SALT.get();
+        if (threadSalt != null) {
+            return threadSalt;
+        }
         String salt = System.getProperty(SALT_PROPERTY, "0");
         try {
             return Long.parseLong(salt);

@@ -32,7 +32,9 @@ class ConcurrentRemovalTest extends HostingTestBase {
                         ? master
                         : fixture.records.delegate(fixture.getWallMillis(), validityHours * 3_600_000));
         Set<OperationResult.Status> secondStatuses = new HashSet<>();
-        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
+        // A tie needs random hashes in one order, so the 18 delays repeat until one has occurred.
+        for (int round = 0; round < 18 || (round < 90 && secondStatuses.size() < 2); round++) {
+            int delayMillis = round % 18 * 50;
             publishFullList();
             firstHost.publisher.publishService(createRestrictedBody(2, 0, 2), policy, firstHost.results::add);
             fixture.advanceTime(delayMillis);

@@ -147,8 +147,7 @@ final class DirectoryFixture {
 
     final class Router implements ReadyMembership, TunnelPool {
         final TestHost host = network.addHost();
-        final RouterIdentity identity =
-                RouterIdentity.derive(records.crypto, host.getEnvironment().generateRandomBytes(32));
+        final RouterIdentity identity = RouterIdentity.derive(records.crypto, host.generateIdentitySeed());
         final Contact contact = Contact.of(identity, host.getEndpoint());
         final Map<RequestType, RequestHandler> handlerOverrides = new EnumMap<>(RequestType.class);
 

@@ -20,6 +20,7 @@ import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -337,6 +338,7 @@ class FloodfillTest {
     }
 
     @Test
+    @FailureRate(runCount = 16, maxFailureCount = 7, failure = "too few replicas answered")
     void earlyUpdatePaysTheSpacePriceOfReplicasThatMissedTheKey() {
         DirectoryFixture network = new DirectoryFixture(8);
         Publisher publisher = network.clientRouter.createPublisher();

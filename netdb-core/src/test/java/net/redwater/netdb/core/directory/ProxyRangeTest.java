@@ -7,6 +7,7 @@ import java.util.List;
 import net.redwater.netdb.core.attestation.ProxyRanking;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
 
 /** A network with more floodfills than a crowd uses as proxies. */
@@ -25,6 +26,7 @@ class ProxyRangeTest extends ProxyTestBase {
     }
 
     @Test
+    @FailureRate(runCount = 12, maxFailureCount = 3, failure = "too few replicas answered")
     void lateLookupsFindHonestProxiesBeyondStallingFirstRanks() {
         fixture.publish(1);
         referral = new Referral(4, 100);

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,6 +196,7 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
+    @FailureRate(runCount = 32, maxFailureCount = 24, failure = "another host has published the same version")
     void concurrentRemovalOfAnotherClientDoesNotUndoARemoval() {
         assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0, 1, 2)));
 

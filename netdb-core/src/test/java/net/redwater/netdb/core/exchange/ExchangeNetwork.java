@@ -13,7 +13,6 @@ import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.TrafficClass;
-import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
@@ -75,9 +74,7 @@ public final class ExchangeNetwork {
     }
 
     public Peer addPeer(TestHost host) {
-        Environment environment = host.getEnvironment();
-        RouterIdentity identity =
-                RouterIdentity.derive(links.getCrypto(), environment.generateRandomBytes(Identity.SEED_BYTES));
+        RouterIdentity identity = RouterIdentity.derive(links.getCrypto(), host.generateIdentitySeed());
         return startPeer(host, identity, LoadControl.UNLIMITED_BANDWIDTH);
     }
 

@@ -214,6 +214,13 @@ final class MembershipCluster {
         waitUntil(() -> getRunningRouters().stream().allMatch(condition), timeoutMillis);
     }
 
+    /** Runs {@code wait}, and returns the virtual time that it took. */
+    long measureMillis(Runnable wait) {
+        long startMillis = network.getScheduler().getMonotonicMillis();
+        wait.run();
+        return network.getScheduler().getMonotonicMillis() - startMillis;
+    }
+
     /** Waits until every running router is operational and has the same table of {@code floodfillCount} members. */
     void waitForAgreement(int floodfillCount, long timeoutMillis) {
         MembershipRouter reference = getRunningRouters().get(0);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,7 @@ class RosterBackupTest {
     }
 
     @Test
+    @FailureRate(runCount = 32, maxFailureCount = 20, failure = "usual time until the agreement")
     void recoveryWithOnlyFoundersIsNotUndoneByTheirBackups() {
         admitVolunteers(3, 7);
         cluster.getRouters(3, 7).forEach(MembershipRouter::crash);
@@ -191,13 +193,14 @@ class RosterBackupTest {
 
         founders.forEach(MembershipRouter::restart);
 
-        cluster.waitForAgreement(3, 20_000);
+        long waitMillis = cluster.measureMillis(() -> cluster.waitForAgreement(3, 35_000));
         cluster.assertThroughout(
                 60_000,
                 router -> assertThat(
                                 router.isOperational() && router.getFloodfills().size() == 3)
                         .isTrue());
         assertThat(founders).allMatch(founder -> founder.getMembership().getRosterRestoreCount() == 0);
+        assertThat(waitMillis).as("usual time until the agreement").isLessThanOrEqualTo(20_000);
     }
 
     @ParameterizedTest

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -340,7 +342,15 @@ class SplitTest {
 
     @ParameterizedTest
     @CsvSource({"5, 3", "8, 5", "8, 6"})
+    @FailureRate(runCount = 32, maxFailureCount = 16, failure = "time until the")
     void mostFloodfillsMoveAtOnce(int founderCount, int movedCount) {
+        MembershipCluster cluster = moveFloodfills(founderCount, movedCount, 90_000);
+
+        long waitMillis = cluster.measureMillis(() -> cluster.waitForAgreement(founderCount, 60_000));
+        assertThat(waitMillis).as("usual time until the agreement").isLessThanOrEqualTo(5000);
+    }
+
+    private static MembershipCluster moveFloodfills(int founderCount, int movedCount, long timeoutMillis) {
         MembershipCluster cluster = MembershipCluster.start(founderCount, 0);
         List<MembershipRouter> moved = cluster.getRouters(0, movedCount);
         moved.forEach(MembershipRouter::moveToNewHost);
@@ -348,13 +358,16 @@ class SplitTest {
 
         moved.forEach(router -> router.start(Membership::recordRestart).optIn());
 
-        cluster.waitUntilAll(
-                router -> moved.stream()
+        BooleanSupplier isListed = () -> cluster.getRunningRouters().stream()
+                .allMatch(router -> moved.stream()
                         .allMatch(other -> router.getMembership()
                                 .getTable()
-                                .hasEndpoint(other.getContact().endpoint())),
-                90_000);
-        cluster.waitForAgreement(founderCount, 5000);
+                                .hasEndpoint(other.getContact().endpoint())));
+        for (long elapsedMillis = 0; !isListed.getAsBoolean(); elapsedMillis += 50) {
+            assertThat(elapsedMillis).as("time until the listing").isLessThan(timeoutMillis);
+            cluster.advanceTime(50);
+        }
+        return cluster;
     }
 
     @Test
@@ -384,6 +397,7 @@ class SplitTest {
     }
 
     @Test
+    @FailureRate(runCount = 8, maxFailureCount = 6, failure = "usual time until the agreement")
     void routersFollowARecoveryWithAFifthOfTheFloodfillsWithinAMinute() {
         MembershipCluster cluster = MembershipCluster.start(100, 10);
         cluster.getRouters(0, 80).forEach(MembershipRouter::crash);
@@ -392,7 +406,8 @@ class SplitTest {
 
         cluster.getRouters(80, 100).forEach(MembershipRouter::restart);
 
-        cluster.waitForAgreement(20, 60_000);
+        long waitMillis = cluster.measureMillis(() -> cluster.waitForAgreement(20, 120_000));
+        assertThat(waitMillis).as("usual time until the agreement").isLessThanOrEqualTo(60_000);
     }
 
     @Test

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,8 +78,11 @@ class LoadControlTest {
     }
 
     @Test
+    @FailureRate(runCount = 24, maxFailureCount = 7, failure = "lookups admitted in short bursts")
     void floodsDoNotDisplaceShortBurstsOfLookups() {
-        assertThat(countAdmittedLookups(300, true)).isGreaterThan(countAdmittedLookups(300, false) * 97 / 100);
+        assertThat(countAdmittedLookups(300, true))
+                .as("lookups admitted in short bursts")
+                .isGreaterThan(countAdmittedLookups(300, false) * 97 / 100);
     }
 
     @Test

@@ -12,7 +12,6 @@ import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
-import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.routing.Contact;
@@ -37,8 +36,7 @@ final class NatNetwork {
     /** A router whose socket has a wildcard address. */
     final class NatRouter {
         final TestHost host = links.addHost();
-        final RouterIdentity identity = RouterIdentity.derive(
-                links.getCrypto(), host.getEnvironment().generateRandomBytes(Identity.SEED_BYTES));
+        final RouterIdentity identity = RouterIdentity.derive(links.getCrypto(), host.generateIdentitySeed());
         Endpoint externalEndpoint = host.getEndpoint();
         RouterNode node;
         RouterRecord publishedRecord;

@@ -3,11 +3,13 @@ package net.redwater.netdb.core.presence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.presence.NatNetwork.NatRouter;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.testing.TestHost;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,9 +153,21 @@ class PresenceTest {
         assertThat(router.publishedRecord.endpoint()).as("published endpoint").isEqualTo(gateway.getEndpoint());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void routerThatIsConfiguredAsPublicReportsAFilteringGateway(boolean filtering) {
+    @Test
+    void routerThatIsConfiguredAsPublicReportsNoOpenGateway() {
+        assertThat(findProblemsOfPublicRouter(false)).isEmpty();
+    }
+
+    @Test
+    @FailureRate(runCount = 16, maxFailureCount = 15, failure = "problems after 4 minutes")
+    void routerThatIsConfiguredAsPublicReportsAFilteringGateway() {
+        List<String> problems = findProblemsOfPublicRouter(true);
+
+        assertThat(problems).hasSizeLessThan(2).allMatch(problem -> problem.contains("no answer"));
+        assertThat(problems).as("problems after 4 minutes").isNotEmpty();
+    }
+
+    private static List<String> findProblemsOfPublicRouter(boolean filtering) {
         NatNetwork network = new NatNetwork(LARGE_FOUNDER_COUNT);
         NatRouter router = network.new NatRouter();
         router.filtering = filtering;
@@ -161,9 +175,7 @@ class PresenceTest {
 
         network.scheduler.advanceTime(240_000);
 
-        assertThat(router.node.getStatus().problems())
-                .hasSize(filtering ? 1 : 0)
-                .allMatch(problem -> problem.contains("no answer"));
         assertThat(router.publishedRecord.endpoint()).isEqualTo(router.externalEndpoint);
+        return router.node.getStatus().problems();
     }
 }

@@ -21,6 +21,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +107,7 @@ class RelaySamplingTest {
     }
 
     @Test
+    @FailureRate(runCount = 16, maxFailureCount = 5, failure = "relays after 1 s")
     void silentSourcesDelayAFloodfillsFirstSampleByOneSecond() {
         addRelays(30);
         // Pools are built only when they are asked for.
@@ -121,7 +123,9 @@ class RelaySamplingTest {
         sampler.start();
         network.scheduler.advanceTime(1000);
 
-        assertThat(sampler.getRelays()).hasSizeGreaterThanOrEqualTo(RelaySampler.SUFFICIENT_SAMPLE_SIZE);
+        assertThat(sampler.getRelays())
+                .as("relays after 1 s")
+                .hasSizeGreaterThanOrEqualTo(RelaySampler.SUFFICIENT_SAMPLE_SIZE);
     }
 
     @Test

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.runtime.SeededRandom;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.Endpoint;
 
@@ -17,6 +19,8 @@ public final class InMemoryNetwork {
     private final Map<Endpoint, TestHost> hosts = new HashMap<>();
     private final List<Datagram> capturedDatagrams = new ArrayList<>();
     private final SplittableRandom random;
+    private final long seed;
+    private final RandomGenerator lossRandom;
     private final CryptoSuite crypto;
     private ToLongFunction<Datagram> delayFunction = datagram -> 10;
     private Predicate<Datagram> filter = datagram -> true;
@@ -24,6 +28,8 @@ public final class InMemoryNetwork {
 
     public InMemoryNetwork(long seed, CryptoSuite crypto) {
         this.random = new SplittableRandom(seed);
+        this.seed = seed;
+        this.lossRandom = applySalt(random, -1);
         this.crypto = crypto;
     }
 
@@ -41,7 +47,8 @@ public final class InMemoryNetwork {
     }
 
     public TestHost addHost(Endpoint endpoint) {
-        TestHost host = new TestHost(this, endpoint, random.split());
+        RandomGenerator hostRandom = random.split();
+        TestHost host = new TestHost(this, endpoint, hostRandom, applySalt(hostRandom, hosts.size()));
         hosts.put(endpoint, host);
         return host;
     }
@@ -79,10 +86,14 @@ public final class InMemoryNetwork {
         Datagram datagram = new Datagram(source, destination, bytes.clone(), scheduler.getMonotonicMillis());
         capturedDatagrams.add(datagram);
         TestHost host = hosts.get(destination);
-        if (filter.test(datagram) && host != null && random.nextDouble() >= lossProbability) {
+        if (filter.test(datagram) && host != null && lossRandom.nextDouble() >= lossProbability) {
             scheduler.schedule(
                     delayFunction.applyAsLong(datagram),
                     () -> host.receiveDatagram(source, datagram.bytes().clone()));
         }
+    }
+
+    private RandomGenerator applySalt(RandomGenerator unsalted, int index) {
+        return SeededRandom.readSalt() == 0 ? unsalted : SeededRandom.create(SeededRandom.deriveSeed(seed, index));
     }
 }

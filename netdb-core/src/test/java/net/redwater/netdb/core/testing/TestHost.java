@@ -2,6 +2,7 @@ package net.redwater.netdb.core.testing;
 
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.runtime.Environment;
@@ -15,6 +16,7 @@ public final class TestHost {
 
     private final InMemoryNetwork network;
     private final Endpoint endpoint;
+    private final RandomGenerator identityRandom;
     private final RandomGenerator random;
     private final InMemoryStorage storage;
     private BiConsumer<Endpoint, byte[]> receiver = (source, datagram) -> {};
@@ -22,9 +24,10 @@ public final class TestHost {
     private long clockOffsetMillis;
     private int crashCount;
 
-    TestHost(InMemoryNetwork network, Endpoint endpoint, RandomGenerator random) {
+    TestHost(InMemoryNetwork network, Endpoint endpoint, RandomGenerator identityRandom, RandomGenerator random) {
         this.network = network;
         this.endpoint = endpoint;
+        this.identityRandom = identityRandom;
         this.random = random;
         this.storage = new InMemoryStorage(network.getScheduler());
         this.environment = createEnvironment();
@@ -32,6 +35,13 @@ public final class TestHost {
 
     public Endpoint getEndpoint() {
         return endpoint;
+    }
+
+    /** The salt of the random streams does not change this seed, so the host keeps its position in the key space. */
+    public byte[] generateIdentitySeed() {
+        byte[] seed = new byte[Identity.SEED_BYTES];
+        identityRandom.nextBytes(seed);
+        return seed;
     }
 
     /** Returns the environment of the current process; it is replaced by {@link #crashProcess}. */

@@ -59,8 +59,7 @@ final class TunnelTestNetwork implements ReadyMembership {
 
         Router(TestHost host) {
             this.host = host;
-            identity = RouterIdentity.derive(
-                    network.getCrypto(), host.getEnvironment().generateRandomBytes(32));
+            identity = RouterIdentity.derive(network.getCrypto(), host.generateIdentitySeed());
             contact = Contact.of(identity, host.getEndpoint());
             start();
         }

@@ -3,11 +3,14 @@ package net.redwater.netdb.testbed.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.Map;
+import net.redwater.netdb.core.runtime.SeededRandom;
 import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -18,15 +21,18 @@ class CrowdOverloadTest {
     /** The crowd's 3 s, and the 10 s in which its calls end. */
     private static final int RECOVERY_SECONDS = 13;
 
-    private static Report report;
-
-    @BeforeAll
-    static void runScenario() {
-        report = runCrowd(2000);
-    }
+    private static final Map<Long, Report> REPORTS_BY_SALT = new HashMap<>();
 
     @Test
+    @FailureRate(runCount = 6, maxFailureCount = 5, failure = "second from which no lookup fails")
     void keyJustBelowTheHotRateRecoversFromSaturatedReplicas() {
+        Report report = getReport();
+
+        assertThat(report.toJson()
+                        .requiredAt("/lookups/failures_on_other_hosts_until_s")
+                        .asDouble())
+                .as("end of the failures, in a run of 16 s")
+                .isLessThan(16);
         assertRecovery(report);
     }
 
@@ -39,9 +45,15 @@ class CrowdOverloadTest {
     @Test
     @KnownIssue(bug = "I-40", failure = "violations in a sudden crowd")
     void suddenCrowdViolatesNoPromise() {
+        Report report = getReport();
+
         assertThat(report.getViolationCount())
                 .as("violations in a sudden crowd: %s", report.toJson().at("/violations"))
                 .isZero();
+    }
+
+    private static Report getReport() {
+        return REPORTS_BY_SALT.computeIfAbsent(SeededRandom.readSalt(), unused -> runCrowd(2000));
     }
 
     private static Report runCrowd(int datagramMicros) {
