@@ -50,6 +50,12 @@ final class ScenarioExploreCommand implements Callable<Integer> {
             description = "Where to write seed-N.toml for each failing seed. Default: failed-seeds.")
     private Path outputDirectory = Path.of("failed-seeds");
 
+    @Option(
+            names = "--tolerate-known-issues",
+            description =
+                    "Exit 0 if each failure has the trigger of an open bug, and no bug exceeds its measured rate.")
+    private boolean toleratesKnownIssues;
+
     @Mixin
     private ThreadCountOption threads;
 
@@ -87,6 +93,11 @@ final class ScenarioExploreCommand implements Callable<Integer> {
         output.printResult(
                 document.set("failures", mapper.valueToTree(failures)),
                 formatSummary(failures) + "\n  " + result.excused().formatText());
+        if (toleratesKnownIssues) {
+            List<String> unexpected = result.listUnexpectedFailures(seeds);
+            unexpected.forEach(line -> output.printProgress("not tolerated: " + line));
+            return unexpected.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
+        }
         return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.NEGATIVE_RESULT;
     }
 

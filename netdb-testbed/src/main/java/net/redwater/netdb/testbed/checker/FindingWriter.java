@@ -10,6 +10,7 @@ import net.redwater.netdb.testbed.history.Leak;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
+import net.redwater.netdb.testbed.report.Violation;
 import org.jspecify.annotations.Nullable;
 
 /** Adds findings to a report, each with what it takes to debug it: key, times, versions, replicas and their faults. */
@@ -24,7 +25,7 @@ final class FindingWriter {
 
     /** {@code publish} is the one that {@code operation} was compared with, if any. */
     void addOperation(FindingKind kind, String problem, Operation operation, @Nullable Operation publish) {
-        addFinding(kind, 1, operation.startMicros(), () -> {
+        addFinding(kind, 1, operation.startMicros(), operation, () -> {
             ReplicaSet replicas = truth.getKeyHistory(operation.key())
                     .getReplicaSets(operation)
                     .get(0);
@@ -40,6 +41,7 @@ final class FindingWriter {
                 kind,
                 1,
                 held.timeMicros(),
+                null,
                 () -> problem + " for " + publish.key() + ": floodfill "
                         + formatRouter(held.replica(), held.timeMicros())
                         + " holds " + (held.version() == 0 ? "no record" : "version " + held.version())
@@ -52,6 +54,7 @@ final class FindingWriter {
                 FindingKind.ANONYMITY,
                 leak.count(),
                 leak.firstTimeMicros(),
+                null,
                 () -> leak.kind() + " on router " + routerIndex + ", count " + leak.count() + ", first at "
                         + formatTime(leak.firstTimeMicros()) + ": " + leak.detail());
     }
@@ -60,7 +63,15 @@ final class FindingWriter {
         return String.format(Locale.ROOT, "%.3f s", report.measurement().toSeconds(timeMicros));
     }
 
-    private void addFinding(FindingKind kind, long count, long timeMicros, Supplier<String> description) {
+    private void addFinding(
+            FindingKind kind,
+            long count,
+            long timeMicros,
+            @Nullable Operation operation,
+            Supplier<String> description) {
+        if (kind.isViolation()) {
+            report.findings().retainViolation(new Violation(kind, timeMicros, operation));
+        }
         report.findings().addFindings(kind, count, report.measurement().toSeconds(timeMicros), description);
     }
 

@@ -1,7 +1,9 @@
 package net.redwater.netdb.testbed.driver;
 
+import java.util.function.LongSupplier;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
+import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.runtime.Environment;
 
 /** Lets a test break routers on purpose. Called on a router's thread each time that it starts. */
@@ -15,6 +17,9 @@ public interface NodeCustomizer {
     default Interceptors createInterceptors(int routerIndex, Environment environment) {
         return Interceptors.NONE;
     }
+
+    /** Receives each node before it starts. {@code clockMicros} gives the true Unix time. */
+    default void observeNode(int routerIndex, RouterNode node, LongSupplier clockMicros) {}
 
     default NodeOptions customizeOptions(NodeOptions options) {
         return options;

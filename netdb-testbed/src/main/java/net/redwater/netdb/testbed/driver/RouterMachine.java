@@ -104,6 +104,7 @@ public final class RouterMachine {
         if (misbehavior != null) {
             misbehavior.setNode(node);
         }
+        customizer.observeNode(routerIndex, node, host::getTimeMicros);
         initializer.accept(node);
         node.runOnFirstTable(this::markStarted);
         node.start(!hasStarted);

@@ -21,6 +21,7 @@ import net.redwater.netdb.testbed.report.PartialReport;
 import net.redwater.netdb.testbed.scenario.Scenario;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
+import net.redwater.netdb.testbed.simulator.SimulationOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Simulates generated scenarios in parallel, each on one thread. */
@@ -35,7 +36,26 @@ public final class ScenarioExplorer {
     }
 
     /** The failures ordered by seed, and the sum of all seeds' excused results. */
-    public record Result(List<SeedFailure> failures, ExcusedCounts excused) {}
+    public record Result(List<SeedFailure> failures, ExcusedCounts excused) {
+        /** Describes each failure that no open bug explains, and each bug that fails too many of {@code seeds}. */
+        public List<String> listUnexpectedFailures(long[] seeds) {
+            List<String> lines = new ArrayList<>();
+            failures.stream()
+                    .filter(failure -> failure.knownBug() == null)
+                    .forEach(failure -> lines.add(failure.formatLine()));
+            for (KnownBug bug : KnownBug.values()) {
+                long failureCount = failures.stream()
+                        .filter(failure -> failure.knownBug() == bug)
+                        .count();
+                int maxFailureCount = bug.computeMaxFailureCount(seeds);
+                if (failureCount > maxFailureCount) {
+                    lines.add("known issue " + bug.getNumber() + " failed " + failureCount + " seeds, expected at most "
+                            + maxFailureCount);
+                }
+            }
+            return lines;
+        }
+    }
 
     private final Listener listener;
     private final AtomicInteger nextIndex = new AtomicInteger();
@@ -74,9 +94,12 @@ public final class ScenarioExplorer {
     private static Optional<SeedFailure> checkSeed(long seed, Consumer<ExcusedCounts> excusedConsumer) {
         Scenario scenario = ScenarioFile.parse("seed " + seed, ScenarioGenerator.generateScenario(seed));
         try {
-            PartialReport report = ScenarioSimulation.run(scenario).report().getResults();
+            TableHistory tables = new TableHistory();
+            ScenarioSimulation.Result result =
+                    ScenarioSimulation.run(scenario, SimulationOptions.SINGLE_THREADED, tables, line -> {});
+            PartialReport report = result.report().getResults();
             excusedConsumer.accept(ExcusedCounts.of(report));
-            return findViolation(seed, report);
+            return findViolation(seed, report, new ObservedRun(result.run(), tables));
         } catch (RuntimeException | AssertionError exception) {
             String origin = Arrays.stream(exception.getStackTrace())
                     .limit(MAX_FRAME_COUNT)
@@ -87,11 +110,12 @@ public final class ScenarioExplorer {
                     FaultPattern.fromSeed(seed),
                     List.of(FailureClass.EXCEPTION),
                     Map.of(exception.getClass().getSimpleName(), 1L),
-                    exception.getMessage() + origin));
+                    exception.getMessage() + origin,
+                    null));
         }
     }
 
-    private static Optional<SeedFailure> findViolation(long seed, PartialReport report) {
+    private static Optional<SeedFailure> findViolation(long seed, PartialReport report, ObservedRun run) {
         Findings findings = report.findings();
         List<FindingKind> kinds = Stream.of(FindingKind.values())
                 .filter(kind -> kind.isViolation() && findings.getCount(kind) > 0)
@@ -111,7 +135,9 @@ public final class ScenarioExplorer {
                         FaultPattern.fromSeed(seed),
                         classes,
                         counts,
-                        findings.getDescriptions(kind).get(0)));
+                        findings.getDescriptions(kind).get(0),
+                        KnownBug.recognizeFindings(FaultPattern.fromSeed(seed), run, findings)
+                                .orElse(null)));
     }
 
     private void runWorker(long[] seeds) {

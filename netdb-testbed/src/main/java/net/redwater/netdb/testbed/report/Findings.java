@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** Counts findings of each kind, and describes the earliest few, which tend to show the cause. */
 public final class Findings {
     static final int MAX_EXAMPLES = 10;
+    private static final int MAX_RETAINED_VIOLATIONS = 10_000;
 
     /** {@code timeSeconds} counts from the start of the measured part. */
     record Example(double timeSeconds, String description) {}
@@ -18,12 +19,26 @@ public final class Findings {
     private final Map<FindingKind, Long> counts = new EnumMap<>(FindingKind.class);
     private final Map<FindingKind, List<Example>> examples = new EnumMap<>(FindingKind.class);
 
+    private final List<Violation> violations = new ArrayList<>();
+
     Findings() {}
 
     /** Adds {@code count} findings. {@code description} is evaluated only if the example is retained. */
     public void addFindings(FindingKind kind, long count, double timeSeconds, Supplier<String> description) {
         counts.merge(kind, count, Long::sum);
         addExample(kind, timeSeconds, description);
+    }
+
+    /** Retains the details of a violation that {@link #addFindings} counts, up to a limit. */
+    public void retainViolation(Violation violation) {
+        if (violations.size() < MAX_RETAINED_VIOLATIONS) {
+            violations.add(violation);
+        }
+    }
+
+    /** Returns the retained violations, which are all if their number is {@link #getViolationCount}. A merge keeps none. */
+    public List<Violation> getRetainedViolations() {
+        return List.copyOf(violations);
     }
 
     public long getCount(FindingKind kind) {

@@ -29,7 +29,7 @@ public record SimulationOptions(int threadCount, boolean realCrypto, ProcessorMo
         this(threadCount, realCrypto, ProcessorModel.OF_SCENARIO);
     }
 
-    CryptoSuite createCrypto() {
+    public CryptoSuite createCrypto() {
         return realCrypto ? new StandardCryptoSuite() : new StandInCryptoSuite();
     }
 
