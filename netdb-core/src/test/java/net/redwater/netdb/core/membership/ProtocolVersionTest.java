@@ -52,6 +52,22 @@ class ProtocolVersionTest {
                 .isSameAs(table);
     }
 
+    /** The roster returns to that of the network file, for which floodfills with erased disks vote too. */
+    @Test
+    void routersFollowTheDowngradeOfAllFounders() {
+        MembershipCluster cluster = MembershipCluster.start(5, 1);
+        MembershipRouter observer = cluster.getRouter(5);
+        restartAs(cluster, 0, 6, SECOND_RELEASE);
+        cluster.waitUntil(() -> observer.getMembership().getActiveVersion() == 2, SPREAD_MILLIS);
+
+        restartAs(cluster, 0, 5, Extensions.NONE);
+
+        cluster.assertThroughout(
+                2 * SPREAD_MILLIS,
+                router -> assertThat(router.getMembership().isWritable()).isTrue());
+        assertThat(observer.getMembership().getActiveVersion()).isEqualTo(1);
+    }
+
     @Test
     void olderFloodfillsStoreAndServeUnknownFieldsInPagesThatFit() {
         MembershipCluster cluster = MembershipCluster.start(90, 0);
@@ -78,6 +94,23 @@ class ProtocolVersionTest {
         assertThat(Roster.decodeMembers(storedRoster))
                 .filteredOn(member -> member.extensions().equals(SECOND_RELEASE))
                 .hasSize(87);
+    }
+
+    @Test
+    void volunteersWithTheLargestEntriesFitIntoGossipAndBackups() {
+        MembershipCluster cluster = MembershipCluster.start(3, 0);
+        for (int index = 0; index < 60; index++) {
+            cluster.addRouter()
+                    .start(membership -> membership.setOwnExtensions(SECOND_RELEASE))
+                    .optIn();
+        }
+
+        cluster.getRunningRouters().forEach(MembershipRouter::authenticateQueries);
+        cluster.waitForAgreement(63, MembershipCluster.ESTABLISHMENT_MILLIS + SPREAD_MILLIS);
+        cluster.advanceTime(SPREAD_MILLIS);
+
+        assertThat(cluster.getRouters(3, 63))
+                .anyMatch(router -> router.getStoredRows().keySet().stream().anyMatch(key -> key[0] == 'b'));
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
@@ -24,11 +25,15 @@ final class Announcer {
     private static final long MAX_RETRY_MILLIS = 16_000;
     private static final long RECHECK_MILLIS = Duration.ofMinutes(10).toMillis();
 
+    /** A poll of voters that lag by a slot can undo the replacement of an entry. Floodfills admit it again once its gossip has ended. */
+    private static final long REPLACEMENT_RECHECK_MILLIS = 2 * SlotSchedule.GOSSIP_MILLIS;
+
     /** Discarding an age cannot be undone, so one unlucky sample must not cause it. */
     private static final int MAX_AGE_REFUSAL_COUNT = 4;
 
     private final MembershipContext context;
     private final LocalRoster local;
+    private final Member member;
     private final byte[] payload;
     private final Backoff backoff;
     private final Runnable ageRefusalListener;
@@ -48,6 +53,7 @@ final class Announcer {
         this.probeListener = probeListener;
         this.context = context;
         this.local = local;
+        this.member = member;
         backoff = new Backoff(context.environment().random(), MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
         this.ageRefusalListener = ageRefusalListener;
         Announcement announcement =
@@ -91,8 +97,11 @@ final class Announcer {
             ageRefusalListener.run();
             return;
         }
+        long recheckMillis = member.hasSameTimes(local.getRoster().findMember(member.getKey()))
+                ? REPLACEMENT_RECHECK_MILLIS
+                : RECHECK_MILLIS;
         pendingWork =
-                context.schedule(admitted ? RECHECK_MILLIS : backoff.generateDelayMillis(), this::sendAnnouncement);
+                context.schedule(admitted ? recheckMillis : backoff.generateDelayMillis(), this::sendAnnouncement);
     }
 
     private boolean hasMajority(Response response, AdmissionVerdict verdict) {
