@@ -10,6 +10,7 @@ as in CI, Jazzer has a fixed seed too ([why](intermittent-tests.md)).
 | `text` | Text for one of 14 parsers: addresses, HTTP bodies, and key, router, network and scenario files. |
 | `datagrams` | Edited copies of the datagrams of all routers, and raw bytes. |
 | `plaintexts` | Edits of whatever one floodfill encrypts: queries, replies, attachments, hop instructions, frames and bodies. |
+| `extensions` | Arbitrary extension fields and request types from one floodfill. |
 | `requests` | Authentic requests of every type, with raw or edited payloads. |
 | `storage` | Edits of the rows that a restarting floodfill loads. |
 

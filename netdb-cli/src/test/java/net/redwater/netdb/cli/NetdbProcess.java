@@ -25,6 +25,10 @@ record NetdbProcess(Process process, Path stdoutFile, Path stderrFile) implement
     static NetdbProcess startWithJavaOptions(String javaOptions, Object... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(System.getProperty("netdb.launcher")));
         Stream.of(arguments).map(Object::toString).forEach(command::add);
+        return startProcess(command, javaOptions);
+    }
+
+    static NetdbProcess startProcess(List<String> command, String javaOptions) throws IOException {
         Path stdoutFile = Files.createTempFile("netdb-", ".stdout");
         Path stderrFile = Files.createTempFile("netdb-", ".stderr");
         ProcessBuilder builder =

@@ -52,6 +52,11 @@ class FuzzTargetTest {
         checkNetwork(StorageInjector::new, seed);
     }
 
+    @Property(seed = "7", tries = 5, shrinking = ShrinkingMode.OFF)
+    void lookupsSucceedAfterArbitraryExtensions(@ForAll long seed) {
+        checkNetwork(ExtensionInjector::new, seed);
+    }
+
     private static void checkNetwork(Supplier<Injector> injectorFactory, long seed) {
         new NetworkTarget(injectorFactory).checkInput(NetworkTarget.generateInput(seed));
     }

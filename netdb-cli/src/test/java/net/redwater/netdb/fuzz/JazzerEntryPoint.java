@@ -30,6 +30,7 @@ public final class JazzerEntryPoint {
             case "text" -> new ParserTarget(Parsers.TEXT);
             case "datagrams" -> new NetworkTarget(DatagramInjector::new);
             case "plaintexts" -> new NetworkTarget(PlaintextInjector::new);
+            case "extensions" -> new NetworkTarget(ExtensionInjector::new);
             case "requests" -> new NetworkTarget(RequestInjector::new);
             case "storage" -> new NetworkTarget(StorageInjector::new);
             default -> throw new IllegalArgumentException("unknown fuzz target \"" + name + "\"");

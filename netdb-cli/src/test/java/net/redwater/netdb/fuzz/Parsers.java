@@ -38,6 +38,7 @@ final class Parsers {
                     "core.exchange.FanOutPlan#decode",
                     "core.exchange.FanOutResult#decode",
                     "core.membership.state.MembershipMessage#read",
+                    "core.membership.roster.Member#read",
                     "core.membership.roster.Announcement#decode",
                     "core.membership.roster.Announcement#decodeList",
                     "core.membership.maintenance.Gossip#decode",

@@ -3,7 +3,9 @@ package net.redwater.netdb.core.tunnel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -31,7 +33,15 @@ import net.redwater.netdb.core.wire.RequestType;
 final class TunnelTestNetwork implements ReadyMembership {
     static final NetworkParameters PARAMETERS = NetworkParameters.createDefault(7);
 
-    final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
+    /** Sees, and may replace, everything that a router encrypts. */
+    UnaryOperator<byte[]> plaintextEditor = UnaryOperator.identity();
+
+    final InMemoryNetwork network = new InMemoryNetwork(1, new ForwardingCryptoSuite(new StandardCryptoSuite()) {
+        @Override
+        public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
+            return super.seal(key, nonce, associatedData, plaintextEditor.apply(plaintext));
+        }
+    });
     final VirtualScheduler scheduler = network.getScheduler();
     /** The limit of the routers that start from now on. */
     long bandwidthBytesPerSecond = LoadControl.UNLIMITED_BANDWIDTH;

@@ -1,0 +1,70 @@
+# Protocol versions
+
+**Problem.** With 6 of 8 floodfills upgraded, routers of the previous release could neither publish nor read, and blamed the seeds. No message had a version.
+One further byte made a probe's reply malformed, which counted as silence and led to removal, and an unknown request got no reply.
+[The formats and rules](../docs/protocol/versions.md) are in the manual.
+
+## Where the fields go
+
+| Option | Cost without fields | Result |
+|---|---|---|
+| Every decoder ignores trailing bytes | 0 | Not built. Votes and answers tell their form by their length, and about 35 decoders would change. |
+| A version and a length in every message | 2 bytes in each query and reply | Not built: lookups would grow for nothing. |
+| One envelope, marked by a spare bit | 0 | Chosen. No message's decoder changed, so a malformed message is still refused. |
+
+A reply has no type byte, so its mark is a bit of the salt, which the nonce authenticates. That leaves an expiring query 31 random bits. The fields follow the message, because the
+socket filter reads a query's priority at a fixed offset. That filter does not shed an extended query, just as it does not shed one that claims to be upkeep.
+
+The only growth is 8 bytes in each hop instruction, 325 to 349 bytes per build: with an IPv6 next hop it had no padding.
+
+An entry without fields has its old bytes and means version 1. Stored rosters, signed announcements and the MACs of backups therefore need no migration. A devnet of each of
+`a3fc785`, `153d6e8`, `0f8ccf8b` and `e02cbef9` was restarted with this code: all became healthy, found the record that they had saved, and counted no malformed value.
+
+Four lists of entries were bounded by count: pages, backups, former members and fetched announcements. With fields of 64 bytes, a page reached 6,316 bytes and a list of
+announcements 7,470, and the reply threw. They are now bounded by bytes too.
+
+## UNSUPPORTED
+
+It reaches callers in the same list as `BUSY`, which every caller already takes for a sign of life that counts toward no quorum. A third list would have been silence to each caller
+that forgot it. The cost is that a lookup treats it as overload. A liar gains nothing, since it could send `BUSY`.
+
+## When a feature is active
+
+All 138,867 states of 3 to 64 floodfills, of which up to a quarter claim any version:
+
+| Threshold | Active although under half have the version | Inactive although all honest ones have it |
+|---|---|---|
+| Over half | 11,560 | 0 |
+| Two thirds | 595 | 0 |
+| **Three quarters** | 0 | 0 |
+| Nine tenths | 0 | 1,189 |
+| All | 0 | 2,856 |
+
+`VersionSupportTest` enumerates the built rule, with three releases. A quarter is also the 2 of 8 that quorums tolerate.
+
+The first idea was that activation makes older routers too old. Then the upgrade of three quarters of the floodfills would stop every plain router that has not followed, and a quarter
+of the floodfills at once. So there are two values: a release's maximum activates, and only the next release's minimum excludes.
+
+The rule has no memory. A latched activation would survive a downgrade that removes the feature's code, and routers that joined later could not know of it. So a feature must be
+reversible. One that is not, such as another placement, needs an operators' signed document; `ProtocolVersions` is the only place that would read it.
+
+While between half and three quarters have a version, liars can switch it on and off. Routers follow at their next polls, so a floodfill could compare that time with the time at which a tunnel's
+queries change. Every removal of a member reveals as much.
+
+## Too old
+
+The roster decides, because its count is exact. A release that has retired the poll serves no roster, so failed polls count too. A single poll does not suffice: a quarter of liars
+are most of 15 peers in 1.7% of the polls. Three in a row would not work either, since polls alternate with the seeds, which may be gone. Four of eight give 6 in a million, and 10^-25 with 5% liars (calculated).
+
+## What failed
+
+- With all 5 founders upgraded within seconds, the version never became active. A poll of voters that had not listed a changed entry yet undid it, and its router, which had been told
+  *admitted*, asked again only after 10 minutes. An address change had the same fault. A listed member now asks again after 30 s.
+- Tables are cached by the digest of their entries and compared by identity, so each upgrade would have added a write table. That digest now omits the fields.
+- A floodfill doubted its listing after a restart only while its entry was equal to the old one, and an upgrade changes the entry at every restart. It now compares the times.
+
+## On real processes
+
+`RollingUpgradeIT` restarts 5 floodfills and 5 relays 16 times: up to activation, back below it, and to the end.
+
+On 3 cores it took 114 s with 2,094 calls, and 119 s with 2,278. No call failed.
