@@ -582,4 +582,5 @@ A restart [no longer publishes a live record](unlinkable-schedules.md), so these
 | Test | Change |
 |---|---|
 | `RouterTest.republishesRegisteredServiceAcrossRestartsUntilUnregistered`, `HttpApiServerTest.registeredServiceIsRepublishedAfterRestartUntilWithdrawn`, `OverlayApiTest.optionsAreMergedLimitedAndPublishedAfterRestart`, and `unsavedWideningIsSavedAfterARestart` and `registrationThatCannotBePublishedIsAProblemUntilItIsRemoved` of `ServiceRegistryTest` | They delete the stored schedules before that restart, so the publish comes at once. `UnlinkableScheduleTest` has the renewal and its rejection with a stored schedule. |
+| `ClockFaultTest.recordsRevealNoClockOffsetOfTheirHost` | Its router starts with an erased disk, because the record of a first start is now dated back at random. The bounds are the same. |
 | `DevnetLifecycleIT` | Its service lifetime is 2 minutes, so the regular renewal comes within its timeout. |

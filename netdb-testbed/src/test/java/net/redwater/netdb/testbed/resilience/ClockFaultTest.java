@@ -155,6 +155,10 @@ class ClockFaultTest {
     @ValueSource(longs = {2 * HOUR_MILLIS, 20_000, -20_000})
     void recordsRevealNoClockOffsetOfTheirHost(long offsetMillis) {
         SimulatedRouter host = network.addRouter(Reachability.PUBLIC, FloodfillMode.OFF);
+        // The record of a first start has a random date, which would hide the offset from this test.
+        host.start();
+        network.advanceTime(5000);
+        host.eraseDisk();
         host.setClockOffsetMillis(offsetMillis);
         long startMillis = network.getTimeMillis();
         host.start();
