@@ -142,6 +142,7 @@
             <!-- Exhaustive searches. Their suites in .ci/suites select them with -Dtest, which overrides this list. -->
             <exclude>**/ReplicationModelTest.java</exclude>
             <exclude>**/SybilMatrixTest.java</exclude>
+            <exclude>**/TermModelTest.java</exclude>
           </excludes>
           <properties>
             <configurationParameters>
