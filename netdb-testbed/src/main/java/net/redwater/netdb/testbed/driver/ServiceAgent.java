@@ -104,9 +104,13 @@ final class ServiceAgent {
     /** Makes up for an update that was missed during a fault, and hosts the service again after a restart. */
     void resumePublishing() {
         RouterMachine.Instance instance = router.getMachine().findActiveInstance();
-        if (instance != null
-                && (overdue || (hosting != null && !hosting.instance().equals(instance)))) {
+        if (instance == null) {
+            return;
+        }
+        if (overdue) {
             updateRecord(host.getTimeMicros());
+        } else if (hosting != null && !hosting.instance().equals(instance) && isPublishingAt(host.getTimeMicros())) {
+            resumeHosting(instance, hosting.delegateEventCount());
         }
     }
 
@@ -148,9 +152,7 @@ final class ServiceAgent {
             return;
         }
         ServiceKeys keys = context.plan.getServiceKeys();
-        int eventCount = timeline == null
-                ? 0
-                : keys.countDelegateEvents(serviceIndex, timeline.toScenarioMillis(host.getTimeMicros()));
+        int eventCount = countDelegateEvents();
         if (hosting == null || !hosting.instance().equals(instance)) {
             hosting = createHosting(instance, eventCount);
         }
@@ -171,6 +173,25 @@ final class ServiceAgent {
         updateMicros = OptionalLong.of(scheduledMicros);
         publisher.hostService(record, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, new PublicationListener() {});
         updateMicros = OptionalLong.empty();
+    }
+
+    private void resumeHosting(RouterMachine.Instance instance, int delegateEventCount) {
+        if (delegateEventCount != countDelegateEvents()) {
+            updateRecord(host.getTimeMicros());
+            return;
+        }
+        hosting = createHosting(instance, delegateEventCount);
+        ServiceRecord hostedRecord = Objects.requireNonNull(record);
+        hosting.publisher().resumeService(hostedRecord, HostRole.PRIMARY, new PublicationListener() {});
+        hosting.publisher().restoreReaders(hostedRecord);
+    }
+
+    private int countDelegateEvents() {
+        return timeline == null
+                ? 0
+                : context.plan
+                        .getServiceKeys()
+                        .countDelegateEvents(serviceIndex, timeline.toScenarioMillis(host.getTimeMicros()));
     }
 
     /** Lets a pending call end first, so that its result counts. */
