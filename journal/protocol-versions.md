@@ -67,4 +67,4 @@ are most of 15 peers in 1.7% of the polls. Three in a row would not work either,
 
 `RollingUpgradeIT` restarts 5 floodfills and 5 relays 16 times: up to activation, back below it, and to the end.
 
-On 3 cores it took 114 s with 2,094 calls, and 119 s with 2,278. No call failed.
+On 3 cores it took 114 s with 2,094 calls, 119 s with 2,278 and, beside 3 busy loops, 133 s with 1,960. No call failed.
