@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import net.redwater.netdb.cli.common.ShutdownScope;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
@@ -92,9 +93,9 @@ public final class LaterRelease implements Interceptors {
     }
 
     @Override
-    public Channel interceptDirectChannel(Channel plainChannel) {
-        Channel channel = addField(plainChannel);
-        return (request, callback) -> {
+    public DirectChannel interceptDirectChannel(DirectChannel plainChannel) {
+        return (request, extraQueryLimit, callback) -> {
+            Channel channel = addField((sent, listener) -> plainChannel.send(sent, extraQueryLimit, listener));
             if (request.targets().size() != 1
                     || !Arrays.equals(request.targets().get(0).payload(), PROBE)) {
                 return channel.send(request, callback);

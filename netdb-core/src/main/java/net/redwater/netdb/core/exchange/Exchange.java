@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.exchange;
 
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import net.redwater.netdb.core.overload.Flow;
@@ -8,6 +9,7 @@ import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One router's part in exchanges: as origin, as last relay and as responder. See docs/protocol/exchange.md. */
 public final class Exchange {
+    /** The name of the counter of membership queries, retransmissions included. */
+    public static final String MEMBERSHIP_QUERY_COUNTER = "membership_queries_sent";
+
     static final int MAX_RELAYED_REQUESTS = 1024;
     static final int MAX_RELAYED_ATTACHMENTS = 4;
 
@@ -35,6 +40,7 @@ public final class Exchange {
     private final long ownPosition;
     private final RequestSealer floodfillSealer;
 
+    private final Counter membershipQueries;
     private int relayedRequestCount;
     private int relayedByteCount;
 
@@ -80,6 +86,9 @@ public final class Exchange {
         this.networkTimeMillis = networkTimeMillis;
         ownPosition = identity.key().getPosition();
         floodfillSealer = RequestSealer.createDirect(environment, prologue, identity.encryptionKeyPair());
+        membershipQueries = environment
+                .metrics()
+                .getCounter(MEMBERSHIP_QUERY_COUNTER, "Membership queries sent, retransmissions included.");
         dispatcher = new FanOutDispatcher(environment, loadControl);
         replayGuard = new ReplayGuard(environment.clock(), networkTimeMillis, parameters.maxClockSkewMillis());
         server = new QueryServer(environment, loadControl, prologue, identity.encryptionKeyPair(), replayGuard);
@@ -110,7 +119,7 @@ public final class Exchange {
     }
 
     /** Returns the channel that sends from this router's own address, which its targets therefore learn (R11). */
-    public Channel getDirectChannel() {
+    public DirectChannel getDirectChannel() {
         return this::sendDirect;
     }
 
@@ -191,7 +200,7 @@ public final class Exchange {
         }
     }
 
-    private Cancellable sendDirect(Request request, Consumer<Response> callback) {
+    private Cancellable sendDirect(Request request, IntPredicate extraQueryLimit, Consumer<Response> callback) {
         SealedRequest sealedRequest = selectDirectSealer(request).sealRequest(request);
         FanOut fanOut = new FanOut(
                 dispatcher,
@@ -200,6 +209,10 @@ public final class Exchange {
                 index -> request.targets().get(index).floodfill().endpoint(),
                 null,
                 result -> callback.accept(sealedRequest.openResult(result)));
+        fanOut.getQuerySender().setExtraQueryLimit(extraQueryLimit);
+        if (request.targets().stream().anyMatch(target -> target.payload()[0] == RequestType.MEMBERSHIP.getCode())) {
+            fanOut.getQuerySender().setTransmissionListener(membershipQueries::increment);
+        }
         fanOut.start();
         return fanOut;
     }

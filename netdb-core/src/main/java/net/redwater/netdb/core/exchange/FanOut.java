@@ -118,6 +118,10 @@ final class FanOut implements Cancellable {
                 : plan.rules();
     }
 
+    QuerySender getQuerySender() {
+        return queries;
+    }
+
     /** The listener is not called before this method returns. */
     void start() {
         long nowMillis = getNowMillis();

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.overload.RedundancyBudget;
@@ -44,6 +45,8 @@ final class QuerySender {
     private int sentMask;
     private int repeatedMask;
     private int essentialCount;
+    private IntPredicate extraQueryLimit = queryCount -> true;
+    private Runnable transmissionListener = () -> {};
 
     QuerySender(
             FanOutDispatcher dispatcher,
@@ -69,6 +72,16 @@ final class QuerySender {
                 avoidedMask |= costs[query.targetIndex] < PeerTable.AVOIDANCE_COST_MILLIS ? 0 : query.getTargetBit();
             }
         }
+    }
+
+    /** See {@link DirectChannel}. */
+    void setExtraQueryLimit(IntPredicate limit) {
+        extraQueryLimit = limit;
+    }
+
+    /** {@code listener} runs before each query datagram. */
+    void setTransmissionListener(Runnable listener) {
+        transmissionListener = listener;
     }
 
     int getResolvedMask() {
@@ -124,7 +137,7 @@ final class QuerySender {
     void repeatLateQueries(int targetMask, long nowMillis) {
         for (int mask = targetMask & sentMask & ~repeatedMask; mask != 0; mask &= mask - 1) {
             Query query = getFirstQuery(mask);
-            if (!query.replied && nowMillis >= query.lateAtMillis && budget.tryAcquire(DATAGRAMS_PER_QUERY)) {
+            if (!query.replied && nowMillis >= query.lateAtMillis && tryAcquireQueries(1)) {
                 repeatedMask |= query.getTargetBit();
                 dispatcher.recordRetransmission();
                 transmitQuery(query, QueryDatagram.REPEATED_FLAG, null, nowMillis);
@@ -206,7 +219,9 @@ final class QuerySender {
             probeMask |= query.peer.isProbeDue(nowMillis) ? query.getTargetBit() : 0;
         }
         int extraMask = probeMask | selectSpares(rules, 1, expectedMask, resolvedMask & ~sentMask & ~avoidedMask);
-        if (extraMask != 0 && budget.tryAcquireFromSlack(DATAGRAMS_PER_QUERY * Integer.bitCount(extraMask))) {
+        if (extraMask != 0
+                && extraQueryLimit.test(Integer.bitCount(extraMask))
+                && budget.tryAcquireFromSlack(DATAGRAMS_PER_QUERY * Integer.bitCount(extraMask))) {
             sendQueries(extraMask, nowMillis);
             // A probe counts as repeated: no reply to it is expected, and it is not sent again.
             repeatedMask |= probeMask;
@@ -248,11 +263,15 @@ final class QuerySender {
     }
 
     private boolean trySendQueries(int targetMask, long nowMillis) {
-        boolean acquired = targetMask != 0 && budget.tryAcquire(DATAGRAMS_PER_QUERY * Integer.bitCount(targetMask));
+        boolean acquired = targetMask != 0 && tryAcquireQueries(Integer.bitCount(targetMask));
         if (acquired) {
             sendQueries(targetMask, nowMillis);
         }
         return acquired;
+    }
+
+    private boolean tryAcquireQueries(int queryCount) {
+        return extraQueryLimit.test(queryCount) && budget.tryAcquire(DATAGRAMS_PER_QUERY * queryCount);
     }
 
     private void sendQueries(int targetMask, long nowMillis) {
@@ -290,6 +309,7 @@ final class QuerySender {
         if (relayFlow != null) {
             relayFlow.chargeDatagram(datagram.length);
         }
+        transmissionListener.run();
         dispatcher.getEnvironment().transport().send(query.endpoint, datagram);
     }
 

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.admission.Enrollment;
@@ -35,6 +35,8 @@ import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.ProtocolStatus;
 import net.redwater.netdb.core.membership.state.ProtocolVersions;
+import net.redwater.netdb.core.membership.state.QueryBudget;
+import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
@@ -105,7 +107,7 @@ public final class Membership implements MembershipView, RequestHandler {
             NetworkClock clock,
             NetworkDefinition network,
             RouterIdentity identity,
-            Channel directChannel,
+            DirectChannel directChannel,
             Admission admission,
             RedundancyBudget budget,
             MembershipCache cache) {
@@ -113,7 +115,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 environment,
                 network,
                 identity,
-                directChannel,
+                new QueryBudget(environment, directChannel),
                 admission,
                 budget,
                 cache,
@@ -152,6 +154,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 clockVerifier::handlePollComparison,
                 this::handlePollResult);
         enrollment = new Enrollment(context, local, store, versions, this::reconcileState);
+        context.channel().setModeSupplier(this::getBudgetMode);
     }
 
     /** Loads the stored state and starts polling. A router that its table lists is opted in without being asked. */
@@ -597,6 +600,18 @@ public final class Membership implements MembershipView, RequestHandler {
     /** A member that has opted out is polled until its removal, so its roster must follow the changes too. */
     private boolean isMaintaining() {
         return enrollment.isOptedIn() || getTable().contains(context.identity().key());
+    }
+
+    private QueryBudget.Mode getBudgetMode() {
+        if (!isMaintaining()) {
+            return QueryBudget.Mode.UNLIMITED;
+        }
+        if (RemovalSchedule.of(getTable()) == RemovalSchedule.SMALL) {
+            return QueryBudget.Mode.SMALL_TABLE;
+        }
+        return context.admission().hasStandingQueue()
+                ? QueryBudget.Mode.LARGE_TABLE_OVERLOADED
+                : QueryBudget.Mode.LARGE_TABLE;
     }
 
     private RosterMaintainer getOrCreateMaintainer() {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.node;
 
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.tunnel.TunnelPool;
@@ -18,7 +19,7 @@ public interface Interceptors {
     }
 
     /** Returns the channel of the router's direct requests in place of {@code channel}. */
-    default Channel interceptDirectChannel(Channel channel) {
+    default DirectChannel interceptDirectChannel(DirectChannel channel) {
         return channel;
     }
 

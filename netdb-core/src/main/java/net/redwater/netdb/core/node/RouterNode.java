@@ -16,6 +16,7 @@ import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
@@ -111,7 +112,7 @@ public final class RouterNode {
                 position -> getMembership().resolveRelayedTarget(position),
                 loadControl,
                 () -> getMembership().getMedianTimeMillis());
-        Channel directChannel = interceptors.interceptDirectChannel(exchange.getDirectChannel());
+        DirectChannel directChannel = interceptors.interceptDirectChannel(exchange.getDirectChannel());
         membership = new Membership(
                 environment.withRandomStream("membership"),
                 clock,

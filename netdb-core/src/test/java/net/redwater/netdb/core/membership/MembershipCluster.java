@@ -189,9 +189,14 @@ final class MembershipCluster {
     }
 
     void assertServingFloodfillsAreListed(long durationMillis, List<MembershipRouter> replicas) {
+        assertServingFloodfillsAreListed(durationMillis, replicas, router -> true);
+    }
+
+    void assertServingFloodfillsAreListed(
+            long durationMillis, List<MembershipRouter> replicas, Predicate<MembershipRouter> isPublisher) {
         assertThroughout(durationMillis, publisher -> {
             for (MembershipRouter replica : replicas) {
-                if (publisher.getMembership().isWritable() && replica.isServing()) {
+                if (isPublisher.test(publisher) && publisher.getMembership().isWritable() && replica.isServing()) {
                     assertThat(publisher.getMembership().getWriteTables())
                             .as(
                                     "write tables that list a serving floodfill: router %d on router %d at %d ms",

@@ -67,7 +67,7 @@ final class MembershipRouter {
                 clock,
                 cluster.getDefinition(),
                 identity,
-                getChannel(),
+                exchange.getDirectChannel(),
                 exchange.getLoadControl(),
                 new RedundancyBudget(clock, 512, 16),
                 cluster.getCache());

@@ -37,7 +37,7 @@ final class GroundTruth {
             PublishHistory publishes) {
         this.topology = topology;
         this.clockBounds = clockBounds;
-        estimator = new RemovalEstimator(routers, readmissionDelay);
+        estimator = new RemovalEstimator(routers, readmissionDelay, publishes.removals());
         this.routers = routers.stream()
                 .map(router -> router.withAdmission(estimator.estimateAdmission(router))
                         .withRemovals(estimator.estimateRemovals(router)))

@@ -6,11 +6,21 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
+import net.redwater.netdb.testbed.history.RemovalLog;
 
-/** Bounds the times at which silent floodfills are removed and readmitted, from the membership protocol's timeouts. */
+/** Bounds the times at which silent floodfills are removed and readmitted, from the membership protocol's timeouts. The removals of a large table wait for the query budget, so their recorded times count within those bounds. */
 final class RemovalEstimator {
     /** The removal timeout plus the lag of a router's table (R8). */
     private static final long MAX_REMOVAL_DELAY_MICROS = FaultInterval.REMOVAL_TIMEOUT_MICROS + 60_000_000;
+
+    /** A table of up to this many floodfills promises {@link #MAX_REMOVAL_DELAY_MICROS}. */
+    private static final int MAX_SMALL_TABLE_SIZE = 100;
+
+    /** What a larger one promises. A later removal excuses nothing. */
+    private static final long MAX_BUDGETED_REMOVAL_DELAY_MICROS = 600_000_000;
+
+    /** The age of the table in which a save counts (R8). */
+    private static final long MAX_WRITE_LAG_MICROS = 30_000_000;
 
     /** R15 stops blocking removals once every record has expired, which takes longer than this. */
     private static final long MIN_BLOCKING_MICROS = 3_600_000_000L;
@@ -20,6 +30,7 @@ final class RemovalEstimator {
 
     private final List<RouterTimeline> floodfills;
     private final AdmissionDelay readmissionDelay;
+    private final ObservedRemovals observedRemovals;
 
     /** The periods, in order, in which a third of the floodfills are silent, so that removals may be blocked. */
     private final List<Period> massOutages = new ArrayList<>();
@@ -34,8 +45,14 @@ final class RemovalEstimator {
     private final List<Period> smallTablePeriods = new ArrayList<>();
 
     RemovalEstimator(List<RouterTimeline> routers, AdmissionDelay readmissionDelay) {
+        this(routers, readmissionDelay, new RemovalLog());
+    }
+
+    RemovalEstimator(List<RouterTimeline> routers, AdmissionDelay readmissionDelay, RemovalLog removalLog) {
         this.readmissionDelay = readmissionDelay;
         floodfills = routers.stream().filter(RouterTimeline::isFloodfill).toList();
+        observedRemovals = new ObservedRemovals(
+                floodfills, floodfills.size() > MAX_SMALL_TABLE_SIZE ? removalLog : new RemovalLog());
         long[] bounds = floodfills.stream()
                 .flatMap(
                         floodfill -> Stream.concat(floodfill.listOutages().stream(), floodfill.listSilences().stream()))
@@ -70,12 +87,20 @@ final class RemovalEstimator {
                 interruptions.addAll(massOutages);
                 Period readmission = readmissionDelay.boundAdmission(
                         outage.untilMicros() - FaultInterval.RECOVERY_MICROS, interruptions);
-                possible.add(new Period(earliestMicros, readmission.untilMicros()));
+                // Once it is back, a floodfill whose removal was only prepared does not serve either.
+                long firstMicros = Math.min(
+                        observedRemovals.findRemovalPeriod(router, outage).fromMicros(),
+                        outage.untilMicros() - FaultInterval.RECOVERY_MICROS);
+                possible.add(new Period(
+                        router.admission().untilMicros() <= outage.fromMicros()
+                                ? Math.max(earliestMicros, firstMicros)
+                                : earliestMicros,
+                        readmission.untilMicros()));
                 // A volunteer that falls silent before its admission may be listed first.
                 long listedMicros =
                         Math.max(outage.fromMicros(), router.admission().untilMicros());
-                long latestMicros = Period.findEndOfWait(
-                        listedMicros, MAX_REMOVAL_DELAY_MICROS, listRemovalInterruptions(router, outage));
+                long latestMicros =
+                        findLatestRemovalTime(router, outage, listedMicros, listRemovalInterruptions(router, outage));
                 if (latestMicros < outage.untilMicros()) {
                     certain.add(new Period(latestMicros, readmission.fromMicros()));
                 }
@@ -110,9 +135,16 @@ final class RemovalEstimator {
                                 <= Math.min(blocked.untilMicros(), blocked.fromMicros() + MIN_BLOCKING_MICROS));
     }
 
-    /** Returns when every table lacks a floodfill whose {@code outage} continues; a mass outage restarts the wait. */
-    private long findLatestRemovalTime(Period outage) {
-        return Period.findEndOfWait(outage.fromMicros(), MAX_REMOVAL_DELAY_MICROS, massOutages);
+    /** Returns when every table lacks {@code router}, if its {@code outage} continues. Each of {@code interruptions} restarts the wait. */
+    private long findLatestRemovalTime(
+            RouterTimeline router, Period outage, long startMicros, List<Period> interruptions) {
+        long minMicros = Period.findEndOfWait(startMicros, MAX_REMOVAL_DELAY_MICROS, interruptions);
+        long observedMicros = observedRemovals.findRemovalPeriod(router, outage).untilMicros() + MAX_WRITE_LAG_MICROS;
+        return observedMicros <= minMicros
+                ? minMicros
+                : Math.min(
+                        observedMicros,
+                        Period.findEndOfWait(startMicros, MAX_BUDGETED_REMOVAL_DELAY_MICROS, interruptions));
     }
 
     /** Requires that all earlier periods are classified, since they decide who has been removed. */
@@ -192,7 +224,8 @@ final class RemovalEstimator {
 
     private boolean isCertainlyRemoved(RouterTimeline floodfill, long timeMicros) {
         return floodfill.listOutages().stream()
-                .anyMatch(outage -> outage.contains(timeMicros) && timeMicros >= findLatestRemovalTime(outage));
+                .anyMatch(outage -> outage.contains(timeMicros)
+                        && timeMicros >= findLatestRemovalTime(floodfill, outage, outage.fromMicros(), massOutages));
     }
 
     /**

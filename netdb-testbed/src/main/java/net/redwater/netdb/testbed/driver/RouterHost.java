@@ -25,6 +25,11 @@ public interface RouterHost {
     /** Returns true time, on the time base of {@link ScenarioHost#getTimeMicros}. It never decreases. */
     long getTimeMicros();
 
+    /** Returns whether time stands still while a task runs, so that rates can be checked exactly. */
+    default boolean hasVirtualTime() {
+        return false;
+    }
+
     /** Returns the machine's wall clock, which is true time unless it has been stepped from outside. */
     default long getWallTimeMillis() {
         return getTimeMicros() / 1000;

@@ -2,6 +2,8 @@ package net.redwater.netdb.testbed.driver;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.exchange.Exchange;
+import net.redwater.netdb.core.membership.FloodfillState;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
@@ -47,6 +49,7 @@ public final class RouterMachine {
     private final PathTracer tracer;
     private final @Nullable Misbehavior misbehavior;
     private final Metrics metrics = new Metrics();
+    private @Nullable QueryRateMonitor queryRateMonitor;
     private @Nullable Instance instance;
     private boolean hasStarted;
 
@@ -105,6 +108,14 @@ public final class RouterMachine {
             misbehavior.setNode(node);
         }
         customizer.observeNode(routerIndex, node, host::getTimeMicros);
+        if (host.hasVirtualTime()) {
+            queryRateMonitor = new QueryRateMonitor(
+                    routerIndex,
+                    metrics.getCounter(Exchange.MEMBERSHIP_QUERY_COUNTER, ""),
+                    process::getMonotonicMillis,
+                    () -> node.getMembership().getState() != FloodfillState.NONE);
+        }
+        observer.observeMembership(node.getMembership());
         initializer.accept(node);
         node.runOnFirstTable(this::markStarted);
         node.start(!hasStarted);
@@ -149,6 +160,9 @@ public final class RouterMachine {
 
     /** Only the run's own routers can be reached, whatever address a hostile router may have supplied. */
     private void sendDatagram(Endpoint destination, byte[] datagram) {
+        if (queryRateMonitor != null) {
+            queryRateMonitor.checkRate();
+        }
         int destinationIndex = addresses.findRouterIndex(destination);
         if (destinationIndex < 0) {
             return;

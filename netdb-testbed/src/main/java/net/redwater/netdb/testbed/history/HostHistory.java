@@ -64,7 +64,11 @@ public final class HostHistory {
         finishRecording();
         List<Operation> publishes = new ArrayList<>();
         recorders.values().forEach(recorder -> recorder.forEachPublish(publishes::add));
-        return new PublishHistory(publishes);
+        return new PublishHistory(
+                publishes,
+                RemovalLog.merge(recorders.values().stream()
+                        .map(RouterRecorder::getRemovalLog)
+                        .toList()));
     }
 
     /** Sets the CPU time that the whole process used during the measured part. */

@@ -18,6 +18,7 @@ record Increment(
         List<Operation> lookups,
         List<Operation> publishes,
         byte[] replicaEntries,
+        byte[] removalEntries,
         byte[] trafficEntries,
         OpenState openState) {
 
@@ -37,6 +38,7 @@ record Increment(
                 OperationLog.decode(readSection(reader)),
                 readSection(reader),
                 readSection(reader),
+                readSection(reader),
                 new OpenState(
                         OperationLog.decode(readSection(reader)),
                         OperationLog.decode(readSection(reader)),
@@ -51,6 +53,7 @@ record Increment(
                 OperationLog.encode(lookups),
                 OperationLog.encode(publishes),
                 replicaEntries,
+                removalEntries,
                 trafficEntries,
                 OperationLog.encode(openState.lookups()),
                 OperationLog.encode(openState.publishes()))) {
@@ -66,7 +69,7 @@ record Increment(
         return writer.toByteArray();
     }
 
-    private static byte[] readSection(ByteReader reader) {
+    static byte[] readSection(ByteReader reader) {
         return reader.readBytes((int) Math.min(reader.readU32(), Integer.MAX_VALUE));
     }
 

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.history;
 
+import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -23,6 +24,9 @@ public interface NodeObserver {
     default PathTracer getTracer() {
         return new PathTracer(-1, () -> 0);
     }
+
+    /** Runs before a new node starts. */
+    default void observeMembership(Membership membership) {}
 
     /** Records a datagram immediately before the node handles it. */
     default void recordReceived(Endpoint source, byte[] datagram) {}

@@ -11,10 +11,15 @@ import java.util.function.LongSupplier;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.membership.FloodfillState;
+import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Transport;
@@ -36,11 +41,13 @@ public final class RouterRecorder implements NodeObserver {
     private final OperationLog publishes = new OperationLog();
     private final Map<PendingOperation, OperationLog> pendingOperations = new LinkedHashMap<>();
     private final ReplicaLog replicaLog = new ReplicaLog();
+    private final RemovalLog removalLog = new RemovalLog();
     private final TrafficLog trafficLog;
     private final TrafficMonitor trafficMonitor;
     private final AnonymityMonitor anonymityMonitor;
     private final PathTracer tracer;
     private LongSupplier wallClockMillis;
+    private FloodfillTable observedTable = FloodfillTable.EMPTY;
     private int messageCount;
     private boolean exported;
     private Increment.OpenState importedState = Increment.OpenState.EMPTY;
@@ -84,7 +91,7 @@ public final class RouterRecorder implements NodeObserver {
             }
 
             @Override
-            public Channel interceptDirectChannel(Channel channel) {
+            public DirectChannel interceptDirectChannel(DirectChannel channel) {
                 return interceptors.interceptDirectChannel(channel);
             }
 
@@ -112,6 +119,22 @@ public final class RouterRecorder implements NodeObserver {
                 return anonymityMonitor.observePool(interceptors.interceptPool(pool, directChannel));
             }
         };
+    }
+
+    /** Other routers follow the floodfills within a poll, and are too many to record. */
+    @Override
+    public void observeMembership(Membership membership) {
+        membership.addListener(() -> {
+            FloodfillTable table = membership.getTable();
+            if (!table.equals(observedTable) && membership.getState() == FloodfillState.ESTABLISHED) {
+                long[] positions = observedTable.getFloodfills().stream()
+                        .mapToLong(Floodfill::getPosition)
+                        .filter(position -> table.findFloodfill(position) == null)
+                        .toArray();
+                removalLog.addRemovals(routerIndex, clockMicros.getAsLong(), positions);
+                observedTable = table;
+            }
+        });
     }
 
     @Override
@@ -209,6 +232,10 @@ public final class RouterRecorder implements NodeObserver {
         return replicaLog;
     }
 
+    RemovalLog getRemovalLog() {
+        return removalLog;
+    }
+
     public List<Leak> getLeaks() {
         return anonymityMonitor.getLeaks();
     }
@@ -230,6 +257,7 @@ public final class RouterRecorder implements NodeObserver {
                 lookups.exportOperations(),
                 publishes.exportOperations(),
                 replicaLog.getEntries().exportBytes(),
+                removalLog.getEntries().exportBytes(),
                 trafficLog.getEntries().exportBytes(),
                 new Increment.OpenState(copyPendingOperations(lookups), copyPendingOperations(publishes), getLeaks()));
         exported = true;
@@ -243,6 +271,7 @@ public final class RouterRecorder implements NodeObserver {
         increment.lookups().forEach(lookups::append);
         increment.publishes().forEach(publishes::append);
         replicaLog.getEntries().importBytes(increment.replicaEntries());
+        removalLog.getEntries().importBytes(increment.removalEntries());
         trafficLog.getEntries().importBytes(increment.trafficEntries());
         importedState = increment.openState();
     }

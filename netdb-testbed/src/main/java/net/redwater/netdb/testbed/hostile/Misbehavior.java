@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
@@ -70,7 +71,7 @@ public final class Misbehavior {
             }
 
             @Override
-            public Channel interceptDirectChannel(Channel channel) {
+            public DirectChannel interceptDirectChannel(DirectChannel channel) {
                 return delegate.interceptDirectChannel(channel);
             }
 

@@ -40,6 +40,11 @@ final class SimulatedRouterHost implements RouterHost {
     }
 
     @Override
+    public boolean hasVirtualTime() {
+        return true;
+    }
+
+    @Override
     public void start(DatagramReceiver receiver, Runnable firstTask) {
         this.receiver = receiver;
         scheduleAt(getTimeMicros(), firstTask);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import net.redwater.netdb.testbed.history.RemovalLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +119,48 @@ class RemovalEstimatorTest {
     }
 
     /** Returns a fault that lasts until 500 s. */
+    /**
+     * Floodfill 0 is cut off from 100 s, and floodfill 1 pauses from 110 s without removing it. Floodfill 2 removes it at
+     * {@code lastSecond}, or never if that is 0, and the others at 175 s.
+     */
+    @ParameterizedTest
+    @CsvSource({
+        "200, 180, 175, 220",
+        "200, 260, 175, 290",
+        "200, 900, 175, 700",
+        "200, 0, 175, 700",
+        "100, 260, 160, 220"
+    })
+    void recordedRemovalsCountWithinTheBoundsOfTheTableSize(
+            int tableSize, int lastSecond, int expectedPossibleSecond, int expectedCertainSecond) {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(
+                floodfills,
+                1,
+                Period.at(0),
+                new FaultInterval(FaultInterval.Kind.CUT_OFF, toMicros(100), toMicros(1000), "cut off"));
+        addFloodfills(
+                floodfills,
+                1,
+                Period.at(0),
+                new FaultInterval(FaultInterval.Kind.PAUSED, toMicros(110), toMicros(1000), "paused"));
+        addFloodfills(floodfills, tableSize - 2, Period.at(0));
+        RemovalLog log = new RemovalLog();
+        floodfills.forEach(floodfill -> log.addRemovals(floodfill.index(), toMicros(0)));
+        IntStream.range(3, tableSize).forEach(index -> log.addRemovals(index, toMicros(175), 0));
+        if (lastSecond > 0) {
+            log.addRemovals(2, toMicros(lastSecond), 0);
+        }
+
+        Removals removals =
+                new RemovalEstimator(floodfills, new AdmissionDelay(0, 0), log).estimateRemovals(floodfills.get(0));
+
+        assertThat(removals.possible())
+                .extracting(Period::fromMicros)
+                .containsExactly(toMicros(expectedPossibleSecond));
+        assertThat(removals.certain()).extracting(Period::fromMicros).containsExactly(toMicros(expectedCertainSecond));
+    }
+
     private static FaultInterval createCutOff(int startSecond) {
         return new FaultInterval(FaultInterval.Kind.CUT_OFF, toMicros(startSecond), toMicros(500), "cut off");
     }

@@ -98,6 +98,28 @@ class HistoryFormatTest {
     }
 
     @Test
+    void removalsOfAllHostsReachTheMergedFile(@TempDir Path directory) throws IOException {
+        List<PublishHistory> parts = new ArrayList<>();
+        for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
+            RouterRecorder recorder = createRecorder();
+            recorder.getRemovalLog().addRemovals(routerIndex, 5, Long.MIN_VALUE, routerIndex);
+            HostHistory imported = new HostHistory(() -> 0);
+            imported.importIncrement(recorder.exportIncrement());
+            parts.add(imported.getPublishes());
+        }
+        Path file = directory.resolve("publishes");
+
+        PublishHistory.merge(parts).write(file);
+
+        List<List<Long>> entries = new ArrayList<>();
+        PublishHistory.read(file)
+                .removals()
+                .replay((routerIndex, timeMicros, positions) ->
+                        entries.add(List.of((long) routerIndex, timeMicros, positions[0], positions[1])));
+        assertThat(entries).containsExactly(List.of(0L, 5L, Long.MIN_VALUE, 0L), List.of(1L, 5L, Long.MIN_VALUE, 1L));
+    }
+
+    @Test
     void incrementsOfSuccessiveProcessesGiveEachOperationOnce() {
         HostHistory imported = new HostHistory(() -> 0);
         RouterRecorder firstProcess = createRecorder();

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -139,7 +140,7 @@ public final class AdmissionControl {
         if (source != null) {
             directSources.add(source);
         }
-        prober.probeEach(List.of(announcement.member()), Member::getContact, (member, result) -> {
+        prober.probeEach(QueryClass.CANDIDATE, List.of(announcement.member()), Member::getContact, (member, result) -> {
             probedMemberIds.remove(announcement.memberId());
             directSources.remove(source);
             if (result.confirmsEntry(announcement)) {

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import org.jspecify.annotations.Nullable;
 
 /** The verified announcements that wait for their time to be listed: probations, returns and address changes. */
@@ -28,7 +29,7 @@ public final class CandidateRegistry {
     private static final long ROUTINE_PROBE_INTERVAL_MILLIS =
             Duration.ofMinutes(30).toMillis();
     private static final int MAX_ROUTINE_FAILURE_COUNT = 3;
-    private static final int MAX_PROBES_PER_SLOT = 256;
+    private static final int MAX_WAITING_PROBE_COUNT = 256;
 
     /** Times are monotonic. */
     private static final class Candidate {
@@ -157,19 +158,25 @@ public final class CandidateRegistry {
             if (candidate.listed ? !isRecent(candidate) : isAbandoned(candidate)) {
                 iterator.remove();
                 store.delete(MembershipStore.RowKind.CANDIDATE, position);
-            } else if (probeDue && dueCandidates.size() < MAX_PROBES_PER_SLOT) {
+            } else if (probeDue
+                    && dueCandidates.size() + context.channel().countWaitingQueries(QueryClass.CANDIDATE)
+                            < MAX_WAITING_PROBE_COUNT) {
                 candidate.probeMillis = nowMillis;
                 dueCandidates.add(candidate);
             }
         }
-        prober.probeEach(dueCandidates, candidate -> candidate.getMember().getContact(), this::recordProbe);
+        prober.probeEach(
+                QueryClass.CANDIDATE,
+                dueCandidates,
+                candidate -> candidate.getMember().getContact(),
+                this::recordProbe);
     }
 
     private void recordProbe(Candidate candidate, Prober.Result result) {
         if (result.confirmsEntry(candidate.announcement)) {
             candidate.replyMillis = context.getMonotonicMillis();
             candidate.failureCount = 0;
-        } else {
+        } else if (!result.stalled()) {
             candidate.failureCount++;
         }
     }

@@ -1,11 +1,14 @@
 package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -13,8 +16,11 @@ import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.QueryClass;
+import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import org.jspecify.annotations.Nullable;
 
 /** Probes the members that were found or reported silent, until they prove reachable or are due for removal. */
 final class DepartureTracker {
@@ -30,23 +36,35 @@ final class DepartureTracker {
     private static final long PROBE_INTERVAL_MILLIS_PER_SUSPECT = 200;
     private static final long MAX_PROBE_INTERVAL_MILLIS = 40_000;
     /** Bounds what all floodfills together send to one suspect, which may only be saturated (O4). */
-    private static final int MAX_NETWORK_PROBES_PER_SECOND = 100;
+    private static final int MAX_NETWORK_PROBES_PER_SECOND = 25;
 
-    private static final int MAX_PROBES_PER_TICK = 64;
+    /** Per {@link QueryClass}. */
+    private static final int MAX_WAITING_PROBE_COUNT = 64;
+
+    /** Leaves most of a burst to the polls and counts that follow the end of a partition. */
+    private static final int MAX_EXPEDITED_PROBE_COUNT = 24;
 
     /** A removal needs a probe that was sent in the two ticks from this long before its slot, and so has timed out by then. */
     private static final long FINAL_PROBE_LEAD_MILLIS = 4000;
 
-    /** Two ticks cover the 1,000 silent members up to which removals are allowed. */
-    private static final int MAX_FINAL_PROBES_PER_TICK = 512;
+    /** Unverified reports are left out of the census, so liars must not be able to make most of a large table suspects (R14). */
+    private static final int MAX_UNVERIFIED_DIVISOR = 4;
 
     private static final long INDIRECT_PROBE_INTERVAL_MILLIS = 20_000;
 
-    /** Many reports at once spread and are verified more slowly, so this many silent members add a slot to the delay. */
-    private static final int SILENT_COUNT_PER_EXTRA_SLOT = 100;
-
     /** For this long after a reply, reports about a member are taken as outdated or false. */
     private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
+
+    /** What the latest probe of a suspect has shown. */
+    private enum State {
+        /** No probe has ended since the heartbeat or the report that raised the suspicion. */
+        UNVERIFIED,
+        UNREACHABLE,
+        /** It has asked to be removed, which shows that no partition separates it. */
+        OPTED_OUT,
+        /** It has replied, directly or to other floodfills. */
+        CLEARED
+    }
 
     /** Times are monotonic, except {@code removalSlotMillis} and {@code firstFailureRunningMillis}. */
     private static final class Suspect {
@@ -56,6 +74,7 @@ final class DepartureTracker {
         long firstFailureMillis;
         long firstFailureRunningMillis;
         long lastFailedProbeMillis = Long.MIN_VALUE / 2;
+        long finalProbeMillis = Long.MIN_VALUE / 2;
         long nextIndirectProbeMillis = Long.MIN_VALUE;
         int failureCount;
 
@@ -65,10 +84,7 @@ final class DepartureTracker {
          */
         boolean corroborated;
 
-        /** Whether it has answered the latest probe by asking to be removed, which shows that no partition separates it. */
-        boolean optedOut;
-
-        boolean cleared;
+        State state = State.UNVERIFIED;
 
         Suspect(Member member, long removalSlotMillis, long probeMillis) {
             this.member = member;
@@ -77,7 +93,15 @@ final class DepartureTracker {
         }
 
         boolean isSilent() {
-            return failureCount > 0 && !cleared;
+            return state == State.UNREACHABLE || state == State.OPTED_OUT;
+        }
+
+        boolean isCleared() {
+            return state == State.CLEARED;
+        }
+
+        long getPosition() {
+            return member.getPosition();
         }
     }
 
@@ -122,15 +146,21 @@ final class DepartureTracker {
                 suspects.values().stream().anyMatch(suspect -> suspect.isSilent() && !suspect.corroborated);
         // The earliest removal time wins, so that of a clock which is behind would cut the removal delay short (R8).
         boolean isSenderBehind = context.getSlotClockMillis() - gossip.slotClockMillis() > SlotSchedule.SLOT_MILLIS;
-        gossip.departures().stream()
-                .filter(report -> report.corroborated() || hasOwnFailure)
-                .forEach(report -> handleReport(report, isSenderBehind ? Long.MAX_VALUE : report.removalMillis()));
+        long vacancyCount = RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL
+                ? Long.MAX_VALUE
+                : local.getTable().size() / MAX_UNVERIFIED_DIVISOR
+                        - countSuspects(suspect -> suspect.state == State.UNVERIFIED);
+        for (Gossip.DepartureReport report : gossip.departures()) {
+            if (report.corroborated() || hasOwnFailure) {
+                if (!suspects.containsKey(report.position()) && vacancyCount-- > 0) {
+                    addSuspect(report.position(), getRemovalSlotMillis(Long.MAX_VALUE));
+                }
+                handleReport(report, isSenderBehind ? Long.MAX_VALUE : report.removalMillis());
+            }
+        }
     }
 
     private void handleReport(Gossip.DepartureReport report, long removalMillis) {
-        if (!suspects.containsKey(report.position())) {
-            addSuspect(report.position(), getRemovalSlotMillis(Long.MAX_VALUE));
-        }
         Suspect suspect = suspects.get(report.position());
         if (suspect != null) {
             suspect.removalSlotMillis =
@@ -146,52 +176,51 @@ final class DepartureTracker {
         unlinkedPositions.removeIf(position -> roster.findMember(position) == null);
     }
 
-    /** Sends the probes that are due. The final probes are sent only if {@code removalAllowed}. */
-    void probeSuspects(boolean removalAllowed) {
+    /**
+     * Sends the probes that are due. The final probes are sent only if {@code removalAllowed}, and in a large table only to the members whose
+     * positions {@code needsEvidence} accepts.
+     */
+    void probeSuspects(boolean removalAllowed, LongPredicate needsEvidence) {
         restartDelaysAfterClockJump();
         long nowMillis = context.getMonotonicMillis();
         suspects.values()
-                .removeIf(suspect -> suspect.cleared && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
-        List<Suspect> dueSuspects = new ArrayList<>();
-        long slotClockMillis = context.getSlotClockMillis();
-        long slotLeftMillis = SlotSchedule.roundUpToSlot(slotClockMillis) - slotClockMillis;
-        boolean isFinalTick = removalAllowed
-                && slotLeftMillis > MembershipContext.TIMEOUT_MILLIS
-                && slotLeftMillis <= FINAL_PROBE_LEAD_MILLIS;
-        long suspectCount =
-                suspects.values().stream().filter(suspect -> !suspect.cleared).count();
+                .removeIf(
+                        suspect -> suspect.isCleared() && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
+        long suspectCount = countSuspects(suspect -> !suspect.isCleared());
+        Map<QueryClass, List<Suspect>> dueSuspects = new EnumMap<>(QueryClass.class);
         for (Suspect suspect : suspects.values()) {
-            boolean isFinal = isFinalTick && isRemovalNear(suspect);
-            if (!suspect.cleared
-                    && (isFinal
-                            ? suspect.probeMillis < nowMillis + slotLeftMillis - FINAL_PROBE_LEAD_MILLIS
-                            : nowMillis - suspect.probeMillis >= getProbeIntervalMillis(suspect, suspectCount))
-                    && dueSuspects.size() < (isFinal ? MAX_FINAL_PROBES_PER_TICK : MAX_PROBES_PER_TICK)) {
-                suspect.probeMillis = nowMillis;
-                dueSuspects.add(suspect);
+            QueryClass queryClass =
+                    suspect.isCleared() ? null : findDueProbe(suspect, removalAllowed, needsEvidence, suspectCount);
+            if (queryClass != null) {
+                dueSuspects
+                        .computeIfAbsent(queryClass, key -> new ArrayList<>())
+                        .add(suspect);
             }
         }
-        prober.probeEach(
-                dueSuspects,
-                suspect -> suspect.member.getContact(),
-                (suspect, result) -> recordProbe(suspect, result, nowMillis));
+        dueSuspects.forEach((queryClass, due) -> {
+            // Floodfills that cannot send all final probes in time prepare the same removals.
+            due.sort(Comparator.comparingLong(
+                    queryClass == QueryClass.FINAL_PROBE ? Suspect::getPosition : suspect -> suspect.probeMillis));
+            sendProbes(queryClass, due.subList(0, Math.min(due.size(), getVacancyCount(queryClass))));
+        });
     }
 
-    /** Probes the suspects without waiting for their intervals, because a partition may have ended. */
+    /** Probes some suspects without waiting for their intervals, because a partition may have ended. A reply makes the others due. */
     void expediteProbes() {
-        long nowMillis = context.getMonotonicMillis();
-        int probeCount = 0;
-        for (Suspect suspect : suspects.values()) {
-            if (!suspect.cleared && probeCount++ < MAX_PROBES_PER_TICK) {
-                suspect.probeMillis = nowMillis;
-                // A batch would end only at the timeout of the members that are still silent.
-                prober.probeEach(
-                        List.of(suspect),
-                        probed -> probed.member.getContact(),
-                        (probed, result) -> recordProbe(probed, result, nowMillis));
-            } else if (!suspect.cleared) {
-                suspect.probeMillis = nowMillis - MAX_PROBE_INTERVAL_MILLIS;
-            }
+        int vacancyCount = Math.min(MAX_EXPEDITED_PROBE_COUNT, getVacancyCount(QueryClass.SUSPECT));
+        List<Suspect> uncleared = suspects.values().stream()
+                .filter(suspect -> !suspect.isCleared())
+                .toList();
+
+        // A batch would end only at the timeout of the members that are still silent.
+        for (Suspect suspect : context.drawSample(uncleared, vacancyCount)) {
+            prober.probePeers(QueryClass.SUSPECT, List.of(suspect.member.getContact()), 1, result -> {
+                if (suspect.isSilent() && result.isServing(suspect.getPosition())) {
+                    long dueMillis = context.getMonotonicMillis() - MAX_PROBE_INTERVAL_MILLIS;
+                    uncleared.stream().filter(Suspect::isSilent).forEach(other -> other.probeMillis = dueMillis);
+                }
+                recordProbe(suspect, result);
+            });
         }
     }
 
@@ -241,7 +270,7 @@ final class DepartureTracker {
 
     boolean isSuspected(long position) {
         Suspect suspect = suspects.get(position);
-        return suspect != null && !suspect.cleared;
+        return suspect != null && !suspect.isCleared();
     }
 
     boolean isSilent(long position) {
@@ -257,9 +286,14 @@ final class DepartureTracker {
                 && context.clock().getRunningMillis() - suspect.firstFailureRunningMillis >= minSilenceMillis;
     }
 
+    boolean isUnreachable(long position) {
+        Suspect suspect = suspects.get(position);
+        return suspect != null && suspect.state == State.UNREACHABLE;
+    }
+
     boolean isOptedOut(long position) {
         Suspect suspect = suspects.get(position);
-        return suspect != null && suspect.isSilent() && suspect.optedOut;
+        return suspect != null && suspect.state == State.OPTED_OUT;
     }
 
     int countOptedOutMembers() {
@@ -268,10 +302,14 @@ final class DepartureTracker {
 
     TableReachability getReachability(FloodfillTable table) {
         return new TableReachability(table.size(), (int) suspects.values().stream()
-                .filter(suspect -> suspect.isSilent()
-                        && !suspect.optedOut
-                        && table.findFloodfill(suspect.member.getPosition()) != null)
+                .filter(suspect ->
+                        suspect.state == State.UNREACHABLE && table.findFloodfill(suspect.member.getPosition()) != null)
                 .count());
+    }
+
+    /** Returns the positions of the members that are probed as suspects. */
+    List<Long> getSuspectedPositions() {
+        return suspects.keySet().stream().filter(this::isSuspected).toList();
     }
 
     /** Returns a report for each member that has failed this floodfill's own probes, unless a link to it is missing. */
@@ -284,18 +322,21 @@ final class DepartureTracker {
     }
 
     /**
-     * Returns the members to remove in the slot at {@code slotMillis}. Silence before {@code connectedSinceMillis} does
-     * not count, because it may have been this floodfill's fault. Nor does that before {@code heldMillis}, until which an
+     * Returns the silent members whose removal is prepared by the slot at {@code slotMillis}. Silence before {@code connectedSinceMillis}
+     * does not count, because it may have been this floodfill's fault. Nor does that before {@code heldMillis}, until which an
      * unreachable member may not have been cut off.
      */
     List<Member> getDueMembers(long slotMillis, long connectedSinceMillis, long heldMillis) {
         long nowMillis = context.getMonotonicMillis();
-        long silentCount = suspects.values().stream().filter(Suspect::isSilent).count();
-        long extraMillis = silentCount / SILENT_COUNT_PER_EXTRA_SLOT * SlotSchedule.SLOT_MILLIS;
-        return findMembers(suspect -> suspect.removalSlotMillis + extraMillis <= slotMillis
+        return findMembers(suspect -> getPreparationMillis(suspect) <= slotMillis
                 && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
-                && (suspect.optedOut || nowMillis - heldMillis >= MIN_SILENCE_MILLIS)
-                && nowMillis - suspect.lastFailedProbeMillis <= SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS);
+                && (suspect.state == State.OPTED_OUT || nowMillis - heldMillis >= MIN_SILENCE_MILLIS));
+    }
+
+    /** Returns whether {@code member} has failed a probe that was sent within the last {@code maxAgeMillis}. */
+    boolean hasFailedProbeWithin(Member member, long maxAgeMillis) {
+        Suspect suspect = suspects.get(member.getPosition());
+        return suspect != null && context.getMonotonicMillis() - suspect.lastFailedProbeMillis <= maxAgeMillis;
     }
 
     /** Returns the members that have failed every probe for {@code minSilenceMillis} of running time. */
@@ -326,8 +367,60 @@ final class DepartureTracker {
         return Math.min(MAX_PROBE_INTERVAL_MILLIS, Math.max(boundMillis, intervalMillis));
     }
 
+    private @Nullable QueryClass findDueProbe(
+            Suspect suspect, boolean removalAllowed, LongPredicate needsEvidence, long suspectCount) {
+        long idleMillis = context.getMonotonicMillis() - suspect.probeMillis;
+        if (removalAllowed && isRemovalNear(suspect)) {
+            long slotClockMillis = context.getSlotClockMillis();
+            if (RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL) {
+                long slotLeftMillis = SlotSchedule.roundUpToSlot(slotClockMillis) - slotClockMillis;
+                if (slotLeftMillis > MembershipContext.TIMEOUT_MILLIS && slotLeftMillis <= FINAL_PROBE_LEAD_MILLIS) {
+                    return idleMillis > FINAL_PROBE_LEAD_MILLIS - slotLeftMillis ? QueryClass.FINAL_PROBE : null;
+                }
+            } else if (slotClockMillis >= getPreparationMillis(suspect) - MembershipContext.TIMEOUT_MILLIS
+                    && needsEvidence.test(suspect.getPosition())
+                    && isFinalProbeUseful(suspect)) {
+                return QueryClass.FINAL_PROBE;
+            }
+        }
+        if (idleMillis < getProbeIntervalMillis(suspect, suspectCount)) {
+            return null;
+        }
+        return suspect.failureCount < MIN_FAILURE_COUNT - 1 ? QueryClass.SUSPECT : QueryClass.RECHECK;
+    }
+
+    /** Returns whether one more failure can make {@code suspect} due, and no final probe of it is pending. */
+    private boolean isFinalProbeUseful(Suspect suspect) {
+        long nowMillis = context.getMonotonicMillis();
+        return suspect.failureCount > 0
+                && nowMillis - suspect.firstFailureMillis >= MIN_SILENCE_MILLIS - MembershipContext.TIMEOUT_MILLIS
+                && nowMillis - suspect.finalProbeMillis >= SlotSchedule.SLOT_MILLIS;
+    }
+
+    private int getVacancyCount(QueryClass queryClass) {
+        return Math.max(0, MAX_WAITING_PROBE_COUNT - context.channel().countWaitingQueries(queryClass));
+    }
+
+    private void sendProbes(QueryClass queryClass, List<Suspect> targets) {
+        for (Suspect suspect : targets) {
+            suspect.probeMillis = context.getMonotonicMillis();
+            if (queryClass == QueryClass.FINAL_PROBE) {
+                suspect.finalProbeMillis = suspect.probeMillis;
+            }
+        }
+        prober.probeEach(queryClass, targets, suspect -> suspect.member.getContact(), this::recordProbe);
+    }
+
+    private long getPreparationMillis(Suspect suspect) {
+        return RemovalSchedule.of(local.getTable()).getPreparationMillis(suspect.removalSlotMillis);
+    }
+
     private boolean isRemovalNear(Suspect suspect) {
-        return suspect.removalSlotMillis <= context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
+        return getPreparationMillis(suspect) <= context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
+    }
+
+    private long countSuspects(Predicate<Suspect> condition) {
+        return suspects.values().stream().filter(condition).count();
     }
 
     private List<Member> findMembers(Predicate<Suspect> condition) {
@@ -361,18 +454,18 @@ final class DepartureTracker {
     private void clearSuspicion(long position) {
         Suspect suspect = suspects.get(position);
         if (suspect != null) {
-            suspect.cleared = true;
+            suspect.state = State.CLEARED;
             suspect.probeMillis = context.getMonotonicMillis();
         }
     }
 
-    private void recordProbe(Suspect suspect, Prober.Result result, long sendMillis) {
+    private void recordProbe(Suspect suspect, Prober.Result result) {
         long position = suspect.member.getPosition();
         if (result.isServing(position)) {
             handleDirectReply(position);
-        } else if (result.isAbsent(position)) {
-            suspect.optedOut = result.hasReplied(position);
-            suspect.lastFailedProbeMillis = Math.max(suspect.lastFailedProbeMillis, sendMillis);
+        } else if (result.isAbsent(position) && !suspect.isCleared()) {
+            suspect.state = result.hasReplied(position) ? State.OPTED_OUT : State.UNREACHABLE;
+            suspect.lastFailedProbeMillis = Math.max(suspect.lastFailedProbeMillis, result.sendMillis());
             if (suspect.failureCount++ == 0) {
                 suspect.firstFailureMillis = context.getMonotonicMillis();
                 suspect.firstFailureRunningMillis = context.clock().getRunningMillis();

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -68,6 +69,9 @@ public final class IndirectProber {
         positions.forEach(payload::writeLong);
         context.sendToAll(
                 peers, payload.toByteArray(), peers.size(), Request.MAX_TIMEOUT_MILLIS, Priority.UPKEEP, response -> {
+                    if (response.relayBusy()) {
+                        return;
+                    }
                     List<Integer> masks = response.replies().stream()
                             .filter(reply -> reply.payload().length == Integer.BYTES)
                             .map(reply -> new ByteReader(reply.payload()).readInt())
@@ -95,7 +99,10 @@ public final class IndirectProber {
             request.reply(encodeMask(positions, position -> false), null);
         } else {
             prober.probePeers(
-                    targets, targets.size(), result -> request.reply(encodeMask(positions, result::isServing), null));
+                    QueryClass.GOSSIP,
+                    targets,
+                    targets.size(),
+                    result -> request.reply(encodeMask(positions, result::isServing), null));
         }
     }
 

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -71,6 +72,7 @@ final class LossAgreement {
         ByteWriter payload = MembershipMessage.CHECK_LOSS.createWriter().writeU8(sample.size());
         sample.forEach(member -> payload.writeLong(member.getPosition()));
         nextCountMillis = Long.MAX_VALUE;
+        long endMillis = context.getMonotonicMillis() + RemovalSchedule.getCountTimeoutMillis(table.size());
         QuorumProbe.Questions question = new QuorumProbe.Questions(payload.toByteArray(), 1, BitSet::valueOf);
         QuorumProbe.countInBothTables(
                 table,
@@ -83,7 +85,8 @@ final class LossAgreement {
                                         ? TableReachability::reachesMajority
                                         : TableReachability::stopsSilentMembersAfterLoss,
                                 callback)
-                        .skipMembers(isSilent),
+                        .skipMembers(isSilent)
+                        .setDeadline(endMillis),
                 agreed -> {
                     agreedMembers = agreed.get(0) ? Set.copyOf(lostMembers) : Set.of();
                     nextCountMillis = context.getMonotonicMillis() + QuorumProbe.getRepeatDelayMillis(table);

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.routing.Contact;
 
 /**
@@ -45,6 +46,7 @@ final class PartitionRecovery {
         }
         List<Contact> sample = context.drawSample(contacts, Request.MAX_TARGETS);
         prober.probePeers(
+                QueryClass.SUSPECT,
                 sample,
                 sample.size(),
                 result -> lostMembers.removeIf(member ->

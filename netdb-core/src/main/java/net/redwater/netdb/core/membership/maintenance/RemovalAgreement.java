@@ -1,19 +1,23 @@
 package net.redwater.netdb.core.membership.maintenance;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
-import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PreparedRemovals;
+import net.redwater.netdb.core.membership.state.QueryClass;
+import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.FloodfillTable;
 
@@ -22,105 +26,167 @@ import net.redwater.netdb.core.routing.FloodfillTable;
  * Those that still vouch for the member are then under a third, whenever they stop and whatever they reach.
  */
 final class RemovalAgreement {
+    /** The counts of one kind, which run one after the other. */
+    private static final class CountQueue {
+        final Queue<Member> waitingMembers = new ArrayDeque<>();
+        List<Member> countedMembers = List.of();
+    }
+
+    /** What the counts so far have shown about a member that is still silent. */
+    private enum Failure {
+        /** Too few of a bounded sample have confirmed. Others may only have been late. */
+        UNPROVED,
+        REFUSED
+    }
+
     private final MembershipContext context;
+    private final LocalRoster local;
     private final PreparedRemovals preparedRemovals;
-    private final LongPredicate isUnreachable;
+    private final DepartureTracker departures;
     private final UnaryOperator<FloodfillTable> tableReducer;
     private final Consumer<List<Member>> removalListener;
-    private final Set<Member> refusedMembers = new HashSet<>();
-    private long nextRepetitionMillis = Long.MIN_VALUE;
+    private final CountQueue firstCounts = new CountQueue();
+
+    /** A repeated count can take minutes, and must not delay the removal of other members. */
+    private final CountQueue repeatedCounts = new CountQueue();
+
+    private final Map<Member, Failure> failures = new LinkedHashMap<>();
+
+    /** The confirmed removals that wait for a recent probe, with the monotonic times until which their confirmations bind. */
+    private final Map<Member, Long> confirmationEndMillis = new LinkedHashMap<>();
+
     private boolean withdrawalPending;
 
     /** {@code tableReducer} returns the subset of a table in which those that do not confirm a removal must be too few to serve. */
     RemovalAgreement(
             MembershipContext context,
+            LocalRoster local,
             PreparedRemovals preparedRemovals,
-            LongPredicate isUnreachable,
+            DepartureTracker departures,
             UnaryOperator<FloodfillTable> tableReducer,
             Consumer<List<Member>> removalListener) {
         this.context = context;
+        this.local = local;
         this.preparedRemovals = preparedRemovals;
-        this.isUnreachable = isUnreachable;
+        this.departures = departures;
         this.tableReducer = tableReducer;
         this.removalListener = removalListener;
     }
 
     /** Returns whether too few members have confirmed a removal that is still due. */
     boolean isRefused() {
-        return !refusedMembers.isEmpty();
+        return failures.containsValue(Failure.REFUSED);
     }
 
-    /** Forgets the refusals of the members that {@code isDeparted} no longer accepts. */
-    void retainRefusals(Predicate<Member> isDeparted) {
-        refusedMembers.removeIf(isDeparted.negate());
+    /** Returns whether the removal of the member at {@code position} needs a failed probe to be prepared or completed. */
+    boolean needsEvidence(long position) {
+        return !preparedRemovals.isConfirmed(position)
+                || confirmationEndMillis.containsKey(local.getRoster().findMember(position));
     }
 
-    /** Asks {@code table} to confirm the removal of {@code dueMembers}, which this floodfill has prepared. Runs once per slot. */
-    void proposeRemovals(List<Member> dueMembers, FloodfillTable table) {
-        boolean mayRepeat = context.getMonotonicMillis() >= nextRepetitionMillis;
-        proposeBatches(
-                dueMembers.stream()
-                        .filter(member -> mayRepeat && refusedMembers.contains(member))
-                        .toList(),
-                table,
-                false);
-        proposeBatches(
-                dueMembers.stream()
-                        .filter(member -> !refusedMembers.contains(member))
-                        .toList(),
-                table,
-                true);
+    /** Forgets the counts of members that have returned or are gone, and completes the confirmed removals. */
+    void handleTick() {
+        failures.keySet().removeIf(member -> !departures.isSilent(member.getPosition()));
+        completeRemovals();
     }
 
-    private void proposeBatches(List<Member> members, FloodfillTable table, boolean isFirstAttempt) {
-        long startMillis = context.getMonotonicMillis();
-        for (int index = 0; index < members.size(); index += QuorumProbe.MAX_QUESTION_COUNT) {
-            List<Member> batch =
-                    members.subList(index, Math.min(members.size(), index + QuorumProbe.MAX_QUESTION_COUNT));
-            List<Long> positions = batch.stream().map(Member::getPosition).toList();
-            if (!isFirstAttempt) {
-                nextRepetitionMillis = startMillis + QuorumProbe.getRepeatDelayMillis(table);
+    /** Asks the table to confirm the removal of those {@code dueMembers} that this floodfill has prepared. Runs once per round. */
+    void proposeRemovals(List<Member> dueMembers) {
+        firstCounts.waitingMembers.clear();
+        repeatedCounts.waitingMembers.clear();
+        dueMembers.stream()
+                .filter(member -> !firstCounts.countedMembers.contains(member)
+                        && !repeatedCounts.countedMembers.contains(member)
+                        && !confirmationEndMillis.containsKey(member))
+                // Floodfills that need several counts then pass through the same rosters.
+                .sorted(Comparator.comparingLong(Member::getPosition))
+                .forEach(member ->
+                        (failures.containsKey(member) ? repeatedCounts : firstCounts).waitingMembers.add(member));
+        startCount(firstCounts);
+        startCount(repeatedCounts);
+    }
+
+    private void startCount(CountQueue queue) {
+        if (!queue.countedMembers.isEmpty()) {
+            return;
+        }
+        List<Member> batch = new ArrayList<>();
+        while (batch.size() < QuorumProbe.MAX_QUESTION_COUNT && !queue.waitingMembers.isEmpty()) {
+            Member member = queue.waitingMembers.remove();
+            if (preparedRemovals.isPending(member.getPosition())) {
+                batch.add(member);
             }
-            QuorumProbe.Questions questions = QuorumProbe.Questions.create(MembershipMessage.CHECK_REMOVAL, positions);
-            QuorumProbe.countInBothTables(
-                    table,
-                    tableReducer.apply(table),
-                    (countedTable, callback) -> new QuorumProbe(
-                                    context,
-                                    countedTable,
-                                    questions,
-                                    countedTable.size() == table.size()
-                                            ? TableReachability::hasOverTwoThirds
-                                            : counts -> !counts.maySilentMembersServe(),
-                                    callback)
-                            .skipMembers(isUnreachable)
-                            .retryDisagreements()
-                            .allowSample(isFirstAttempt),
-                    confirmed -> handleCount(batch, confirmed, startMillis));
         }
+        if (batch.isEmpty()) {
+            return;
+        }
+        queue.countedMembers = batch;
+        FloodfillTable table = local.getTable();
+        QuorumProbe.Effort effort = RemovalSchedule.of(table) == RemovalSchedule.SMALL
+                ? QuorumProbe.Effort.REPEATING
+                : queue.equals(firstCounts) ? QuorumProbe.Effort.BOUNDED : QuorumProbe.Effort.EXHAUSTIVE;
+        long endMillis = context.getMonotonicMillis() + RemovalSchedule.getCountTimeoutMillis(table.size());
+        QuorumProbe.Questions questions = QuorumProbe.Questions.create(
+                MembershipMessage.CHECK_REMOVAL,
+                batch.stream().map(Member::getPosition).toList());
+        QuorumProbe.countInBothTables(
+                table,
+                tableReducer.apply(table),
+                (countedTable, callback) -> new QuorumProbe(
+                                context,
+                                countedTable,
+                                questions,
+                                countedTable.size() == table.size()
+                                        ? TableReachability::hasOverTwoThirds
+                                        : counts -> !counts.maySilentMembersServe(),
+                                callback)
+                        .skipMembers(departures::isUnreachable)
+                        .setQueryClass(QueryClass.REMOVAL_COUNT)
+                        .setEffort(effort)
+                        .setDeadline(endMillis),
+                confirmed -> finishCount(
+                        queue,
+                        confirmed,
+                        effort == QuorumProbe.Effort.BOUNDED ? Failure.UNPROVED : Failure.REFUSED,
+                        endMillis));
     }
 
-    /** A member may withdraw a confirmation a slot after it has given it. */
-    private void handleCount(List<Member> batch, BitSet confirmed, long startMillis) {
-        List<Member> confirmedMembers = confirmed.stream().mapToObj(batch::get).toList();
-        refusedMembers.addAll(batch);
-        confirmedMembers.forEach(refusedMembers::remove);
-        if (context.getMonotonicMillis() - startMillis < SlotSchedule.SLOT_MILLIS) {
-            removalListener.accept(confirmedMembers.stream()
-                    .filter(member -> preparedRemovals.isPending(member.getPosition()))
-                    .toList());
+    private void finishCount(CountQueue queue, BitSet confirmed, Failure failure, long endMillis) {
+        for (int index = 0; index < queue.countedMembers.size(); index++) {
+            Member member = queue.countedMembers.get(index);
+            if (confirmed.get(index)) {
+                failures.remove(member);
+                confirmationEndMillis.put(member, endMillis);
+            } else {
+                failures.put(member, failure);
+            }
         }
+        queue.countedMembers = List.of();
+        completeRemovals();
+        startCount(queue);
+    }
+
+    private void completeRemovals() {
+        confirmationEndMillis
+                .entrySet()
+                .removeIf(entry -> context.getMonotonicMillis() >= entry.getValue()
+                        || !preparedRemovals.isPending(entry.getKey().getPosition()));
+        List<Member> members = confirmationEndMillis.keySet().stream()
+                .filter(member -> departures.hasFailedProbeWithin(member, RemovalSchedule.MAX_EVIDENCE_AGE_MILLIS))
+                .toList();
+        members.forEach(confirmationEndMillis::remove);
+        removalListener.accept(members);
     }
 
     /**
-     * Withdraws the expired removals that most of {@code remainingTable} have not made. Call it only while over two thirds of that
+     * Withdraws the expired removals that most of the remaining table have not made. Call it only while over two thirds of that
      * table are reachable: any that have made one then follow the majority, or are cut off. Unless {@code includeReachable}, it
      * withdraws only the removals of unreachable members.
      */
-    void withdrawExpiredRemovals(FloodfillTable remainingTable, boolean includeReachable) {
+    void withdrawExpiredRemovals(boolean includeReachable) {
         List<Long> positions = context.drawSample(
                 preparedRemovals.findExpiredPositions().stream()
-                        .filter(position -> includeReachable || isUnreachable.test(position))
+                        .filter(position -> includeReachable || departures.isUnreachable(position))
                         .toList(),
                 QuorumProbe.MAX_QUESTION_COUNT);
         if (positions.isEmpty() || withdrawalPending) {
@@ -129,14 +195,15 @@ final class RemovalAgreement {
         withdrawalPending = true;
         new QuorumProbe(
                         context,
-                        remainingTable,
+                        preparedRemovals.getRemainingTable(local.getTable()),
                         QuorumProbe.Questions.create(MembershipMessage.CHECK_LISTING, positions),
                         counts -> 2 * counts.silentCount() < counts.memberCount(),
                         listed -> {
                             withdrawalPending = false;
                             listed.stream().mapToObj(positions::get).forEach(preparedRemovals::withdrawRemoval);
                         })
-                .skipMembers(isUnreachable)
+                .skipMembers(departures::isUnreachable)
+                .setQueryClass(QueryClass.REMOVAL_COUNT)
                 .sendProbes();
     }
 }

@@ -98,8 +98,7 @@ final class ReplicaLease {
                         QuorumProbe.createRetentionCheck(context),
                         counts -> !counts.isCutOff(),
                         callback)
-                .skipMembers(position -> position == context.getOwnPosition() && preparedRemovals.isPending(position))
-                .allowSample(!refused);
+                .skipMembers(position -> position == context.getOwnPosition() && preparedRemovals.isPending(position));
     }
 
     /** A removal that a count does not see follows its start, and saves count in the previous table for a view lag after that (R8). */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
@@ -30,6 +29,9 @@ import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.PreparedRemovals;
+import net.redwater.netdb.core.membership.state.QueryBudget;
+import net.redwater.netdb.core.membership.state.QueryClass;
+import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.Contact;
@@ -48,20 +50,11 @@ import org.jspecify.annotations.Nullable;
 public final class RosterMaintainer {
     private static final long TICK_INTERVAL_MILLIS = 1000;
 
-    /** The time allowed for finding half of the table silent. A poll may be this old anyway, so it shortens no guarantee. */
-    private static final long DETECTION_MILLIS = SlotSchedule.MAX_WRITE_LAG_MILLIS;
-
     /** The time allowed for finding every silent member after a start. */
     private static final long LOSS_DETECTION_MILLIS = SlotSchedule.MAX_READ_LAG_MILLIS;
 
     /** A missed removal of one member in this many is confirmed by a second poll at once. */
     private static final int MIN_SIDE_DIVISOR = 6;
-
-    /** A shorter silence ends before gossip has made most floodfills probe this one. */
-    private static final long MIN_INTERRUPTION_MILLIS = 5000;
-
-    /** So many heartbeats in a row are rarely answered on a side of a partition that is small enough to be removed. */
-    private static final int CONTACT_REPLY_COUNT = 6;
 
     private final MembershipContext context;
     private final LocalRoster local;
@@ -74,6 +67,7 @@ public final class RosterMaintainer {
     private final Prober prober;
     private final DepartureTracker departures;
     private final IndirectProber indirectProber;
+    private final ContactMonitor contact;
     private final RemovalGuard guard;
     private final PreparedRemovals preparedRemovals;
     private final RemovalAgreement removalAgreement;
@@ -90,19 +84,13 @@ public final class RosterMaintainer {
     private Roster observedRoster;
     private long slotMillis;
 
-    /** When most of the table last seemed reachable, on the monotonic clock. */
-    private long majorityMillis;
-
     /** Since when this floodfill has been probing without a restart or a long pause, on the monotonic clock. */
     private long probingSinceMillis;
 
     private long tickMillis;
-    private long heartbeatReplyMillis;
+
     /** Whether the network counts as split only because a removal is refused or held. Liars can cause that, so it blocks no admission. */
     private boolean bridged;
-
-    private int consecutiveReplyCount;
-    private long firstConsecutiveReplyMillis;
 
     public RosterMaintainer(
             MembershipContext context,
@@ -128,10 +116,12 @@ public final class RosterMaintainer {
         indirectProber = new IndirectProber(context, local, prober, departures);
         guard = new RemovalGuard(context, store, prober);
         preparedRemovals = new PreparedRemovals(context, local, store);
+        contact = new ContactMonitor(context, local, prober, departures, preparedRemovals);
         removalAgreement = new RemovalAgreement(
-                context, preparedRemovals, this::isUnreachable, this::excludeReturnedMembers, this::removeMembers);
+                context, local, preparedRemovals, departures, this::excludeReturnedMembers, this::removeMembers);
         replicaLease = new ReplicaLease(context, local, preparedRemovals, refresher::checkForChanges);
-        lossAgreement = new LossAgreement(context, this::isUnreachable, this::isLost, this::excludeReturnedMembers);
+        lossAgreement =
+                new LossAgreement(context, departures::isUnreachable, this::isLost, this::excludeReturnedMembers);
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         formerMemberDownload = new FormerMemberDownload(context, local, formerMembers, enrollment);
@@ -153,10 +143,9 @@ public final class RosterMaintainer {
 
         if (running && timer == null) {
             guard.resetTimes();
-            majorityMillis = context.getMonotonicMillis();
-            heartbeatReplyMillis = majorityMillis;
-            probingSinceMillis = majorityMillis;
-            tickMillis = majorityMillis;
+            contact.resetTimes();
+            probingSinceMillis = context.getMonotonicMillis();
+            tickMillis = probingSinceMillis;
             timer = context.schedule(context.environment().random().nextLong(TICK_INTERVAL_MILLIS), this::handleTick);
         } else if (!running && timer != null) {
             timer.cancel();
@@ -312,13 +301,20 @@ public final class RosterMaintainer {
 
     private void handleTick() {
         timer = context.schedule(TICK_INTERVAL_MILLIS, this::handleTick);
-        sendHeartbeat();
+        contact.sendHeartbeat(guard::isOpen, this::handleHeartbeat);
         backupHolder.handleTick();
         formerMemberDownload.handleTick();
 
-        removalAgreement.retainRefusals(member -> isSilent(member.getPosition()));
-        List<TableReachability> tables = getReachabilities(UnaryOperator.identity());
-        List<TableReachability> reducedTables = getReachabilities(this::getReducedTable);
+        removalAgreement.handleTick();
+        // No admission during a split changes the proportions of the common table.
+        List<FloodfillTable> countedTables =
+                Stream.of(local.getTable(), getCommonTable()).distinct().toList();
+        List<FloodfillTable> countedSubsets =
+                countedTables.stream().map(this::getReducedTable).toList();
+        List<TableReachability> tables =
+                countedTables.stream().map(departures::getReachability).toList();
+        List<TableReachability> reducedTables =
+                countedSubsets.stream().map(departures::getReachability).toList();
         guard.updateState(
                 tables,
                 reducedTables,
@@ -326,11 +322,21 @@ public final class RosterMaintainer {
                 local.isRecentlyConfirmed(),
                 removalAgreement.isRefused());
         updateSplit(tables, reducedTables);
+        if (isDetectionComplete() && !lease.isExpired() && contact.reachesHalf(countedSubsets)) {
+            lease.renewLease();
+        }
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
-        updateCutOff(tables);
+        if (contact.updateCutOff(countedTables, refresher.isIsolated())) {
+            refresher.refreshNow();
+            changeListener.run();
+        }
         replicaLease.setContinuous(enrollment.isOptedOut() || tables.get(0).isCutOffWithout(optedOutCount));
-        departures.probeSuspects(guard.allowsPreparation());
+        if (RemovalSchedule.of(local.getTable()) != RemovalSchedule.SMALL) {
+            // The budget spreads the final probes over many seconds, and each is evidence only briefly.
+            prepareRemovals(context.getSlotClockMillis());
+        }
+        departures.probeSuspects(guard.allowsPreparation(), removalAgreement::needsEvidence);
         gossip.setGossip(
                 new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
         indirectProber.handleTick(guard.isOpen());
@@ -342,32 +348,18 @@ public final class RosterMaintainer {
         }
     }
 
-    /** Returns the counts for the current table, then for the common one, whose proportions no admission during a split changes. */
-    private List<TableReachability> getReachabilities(UnaryOperator<FloodfillTable> tableMapper) {
-        return Stream.of(local.getTable(), getCommonTable())
-                .distinct()
-                .map(tableMapper)
-                .map(departures::getReachability)
-                .toList();
-    }
-
-    /** Returns the counts for the table that others have if they have completed this floodfill's prepared removals. */
-    private TableReachability getRemainingReachability() {
-        return departures.getReachability(preparedRemovals.getRemainingTable(local.getTable()));
-    }
-
     private FloodfillTable getCommonTable() {
         return splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : local.getTable();
     }
 
     private boolean isDetectionComplete() {
-        return tickMillis - probingSinceMillis >= DETECTION_MILLIS;
+        return tickMillis - probingSinceMillis >= ContactMonitor.DETECTION_MILLIS;
     }
 
     /** A member counts as reachable until a probe fails, so good counts prove nothing just after a start or a pause. */
     private void updateSplit(List<TableReachability> tables, List<TableReachability> reducedTables) {
         long nowMillis = context.getMonotonicMillis();
-        if (nowMillis - tickMillis > DETECTION_MILLIS) {
+        if (nowMillis - tickMillis > ContactMonitor.DETECTION_MILLIS) {
             probingSinceMillis = nowMillis;
         }
         tickMillis = nowMillis;
@@ -381,80 +373,34 @@ public final class RosterMaintainer {
                 && ((removalAgreement.isRefused() && tables.get(0).maySilentMembersRead())
                         || reducedTables.stream().anyMatch(TableReachability::isSplit));
         if (split || isDetectionComplete()) {
-            splitState.setSplit(split || bridged, bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0);
+            splitState.setSplit(
+                    split || bridged,
+                    (bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0) + getDetectionDelayMillis(tables.get(0)));
         }
         if (blocked || isDetectionComplete()) {
             guard.setBlocked(blocked);
         }
-        if (isDetectionComplete()
-                && !lease.isExpired()
-                && reducedTables.stream().allMatch(TableReachability::reachesHalf)) {
-            lease.renewLease();
-        }
     }
 
-    /** Probes one random floodfill, which finds silent ones, samples the peers' clocks and spreads gossip. */
-    private void sendHeartbeat() {
-        long sendWallMillis = context.getWallMillis();
-        // Suspects have probes of their own. In a mass outage they would crowd out gossip and the search for others.
-        List<Contact> peers = local.getTable()
-                .drawContacts(
-                        context.environment().random(),
-                        1,
-                        peer -> peer.getPosition() != context.getOwnPosition()
-                                && !departures.isSuspected(peer.getPosition()));
-        prober.probeEach(peers, peer -> peer, (peer, result) -> {
-            departures.handleHeartbeat(peer.getPosition(), result);
-            ProbeReply reply = result.replies().get(peer.getPosition());
-            updateContact(reply != null);
-            if (reply != null) {
-                heartbeatReplyMillis = context.getMonotonicMillis();
-                long offsetMillis = sendWallMillis - reply.time().wallMillis();
-                if (reply.time().clockVerified() || context.isOffsetTolerable(offsetMillis)) {
-                    context.clockOffsets().addHeartbeatSample(offsetMillis);
-                }
-                gossip.pullIfDifferent(peer, reply.gossipChecksum());
+    /** Returns how much longer than in a small table it has taken to find the silent members, with half of the budget. */
+    private long getDetectionDelayMillis(TableReachability table) {
+        return RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL
+                ? 0
+                : (long) (2 * table.silentCount() / QueryBudget.QUERIES_PER_MILLISECOND);
+    }
+
+    /** A heartbeat finds silent floodfills, samples the peers' clocks and spreads gossip. */
+    private void handleHeartbeat(Contact peer, Prober.Result result) {
+        departures.handleHeartbeat(peer.getPosition(), result);
+        ProbeReply reply = result.replies().get(peer.getPosition());
+        if (reply != null) {
+            long sendWallMillis = context.getWallMillis() - (context.getMonotonicMillis() - result.sendMillis());
+            long offsetMillis = sendWallMillis - reply.time().wallMillis();
+            if (reply.time().clockVerified() || context.isOffsetTolerable(offsetMillis)) {
+                context.clockOffsets().addHeartbeatSample(offsetMillis);
             }
-        });
-    }
-
-    /** Heartbeats skip suspects, so their replies say nothing about the majority once the removal guard has closed. */
-    private void updateContact(boolean replied) {
-        consecutiveReplyCount = replied && guard.isOpen() ? consecutiveReplyCount + 1 : 0;
-        if (consecutiveReplyCount == 1) {
-            firstConsecutiveReplyMillis = context.getMonotonicMillis();
-        } else if (consecutiveReplyCount == CONTACT_REPLY_COUNT) {
-            local.recordContact(firstConsecutiveReplyMillis);
-            consecutiveReplyCount = 0;
+            gossip.pullIfDifferent(peer, reply.gossipChecksum());
         }
-    }
-
-    /**
-     * Only a side with over two thirds of the floodfills removes the other (R15). Polls are samples, which succeed now and
-     * then on the other side too, so this exact count overrules them.
-     */
-    private void updateCutOff(List<TableReachability> tables) {
-        TableReachability table = tables.get(0);
-        long nowMillis = context.getMonotonicMillis();
-        if (2 * table.silentCount() < table.memberCount()
-                && !refresher.isIsolated()
-                && nowMillis - heartbeatReplyMillis < MIN_INTERRUPTION_MILLIS) {
-            majorityMillis = nowMillis;
-        } else {
-            local.recordInterruption();
-        }
-        boolean cutOff =
-                getRemainingReachability().isCutOff() || tables.stream().anyMatch(TableReachability::isCutOff);
-        if (cutOff == local.isCutOff()) {
-            return;
-        }
-        if (cutOff) {
-            local.markCutOff(majorityMillis - DETECTION_MILLIS);
-        } else {
-            local.clearCutOff();
-        }
-        refresher.refreshNow();
-        changeListener.run();
     }
 
     private void handleSlot() {
@@ -482,7 +428,7 @@ public final class RosterMaintainer {
                 .limit(Request.MAX_TARGETS)
                 .map(Member::getContact)
                 .toList();
-        prober.probePeers(contacts, contacts.size(), result -> {
+        prober.probePeers(QueryClass.SUSPECT, contacts, contacts.size(), result -> {
             List<RosterDelta.Change> listings = members.stream()
                     .filter(member -> result.isServing(member.getPosition()))
                     .map(RosterDelta.Change::createListing)
@@ -503,16 +449,22 @@ public final class RosterMaintainer {
         }
     }
 
+    /** Prepares the removals that are due at {@code slotClockMillis}. One that is prepared already needs no further failed probe. */
+    private void prepareRemovals(long slotClockMillis) {
+        if (guard.allowsPreparation()) {
+            List<Member> members = retainMinimumTable(departures.getDueMembers(
+                    slotClockMillis, guard.getPreparationSinceMillis(), guard.getHeldMillis()));
+            preparedRemovals.renewRemovals(members);
+            preparedRemovals.prepareRemovals(members.stream()
+                    .filter(member ->
+                            departures.hasFailedProbeWithin(member, SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS))
+                    .toList());
+        }
+    }
+
     /** Prepares the removals that are due, completes those on which the table agrees, and withdraws the obsolete ones. */
     private void advanceRemovals() {
-        List<Member> dueMembers = guard.isOpen()
-                ? retainMinimumTable(
-                        departures.getDueMembers(slotMillis, guard.getOpenSinceMillis(), guard.getHeldMillis()))
-                : List.of();
-        if (guard.allowsPreparation()) {
-            preparedRemovals.prepareRemovals(retainMinimumTable(
-                    departures.getDueMembers(slotMillis, guard.getPreparationSinceMillis(), guard.getHeldMillis())));
-        }
+        prepareRemovals(slotMillis);
         if (guard.isBlockedForLossTimeout()
                 && departures.getReachability(getCommonTable()).reachesMajority()
                 && departures.getReachability(getReducedTable(getCommonTable())).stopsSilentMembersAfterLoss()) {
@@ -534,17 +486,22 @@ public final class RosterMaintainer {
                 getCommonTable());
         partitionRecovery.addLostMembers(lostMembers);
         removeMembers(lostMembers);
-        removalAgreement.proposeRemovals(dueMembers, local.getTable());
+        RemovalSchedule.of(local.getTable())
+                .findCountedPreparationMillis(slotMillis)
+                .ifPresent(preparationMillis -> removalAgreement.proposeRemovals(
+                        guard.isOpen()
+                                ? retainMinimumTable(departures.getDueMembers(
+                                        preparationMillis, guard.getOpenSinceMillis(), guard.getHeldMillis()))
+                                : List.of()));
         preparedRemovals.deleteCompletedRemovals(guard.isOpen() && !guard.isHeld());
-        if (isDetectionComplete() && getRemainingReachability().hasOverTwoThirds()) {
-            removalAgreement.withdrawExpiredRemovals(
-                    preparedRemovals.getRemainingTable(local.getTable()), !guard.isHeld());
+        if (isDetectionComplete() && contact.getRemainingReachability().hasOverTwoThirds()) {
+            removalAgreement.withdrawExpiredRemovals(!guard.isHeld());
         }
     }
 
     /** Any number of members may opt out. Some then stay listed, the same ones on every floodfill, so that volunteers can still join. */
     private List<Member> retainMinimumTable(List<Member> dueMembers) {
-        if (dueMembers.isEmpty()) {
+        if (dueMembers.isEmpty() || (!enrollment.isOptedOut() && departures.countOptedOutMembers() == 0)) {
             return dueMembers;
         }
         List<Long> positions = local.getTable().getFloodfills().stream()
@@ -562,10 +519,6 @@ public final class RosterMaintainer {
         return dueMembers.stream()
                 .filter(member -> !retainedPositions.contains(member.getPosition()))
                 .toList();
-    }
-
-    private boolean isUnreachable(long position) {
-        return isSilent(position) && !departures.isOptedOut(position);
     }
 
     private boolean isOptedOut(long position) {

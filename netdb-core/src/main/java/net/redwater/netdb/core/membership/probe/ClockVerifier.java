@@ -12,6 +12,7 @@ import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.PeerTime;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.ClockJump;
@@ -135,12 +136,15 @@ public final class ClockVerifier {
         int peerCount = sample.peers().size();
         int awaitedCount = awaitsAll ? peerCount : peerCount - peerCount / 4;
         ClockComparison.Start start = new ClockComparison.Start(context);
-        prober.probePeers(sample.peers(), awaitedCount, result -> {
+        long submitMillis = context.getMonotonicMillis();
+        prober.probePeers(QueryClass.POLL, sample.peers(), awaitedCount, result -> {
             Collection<ProbeReply> replies = result.replies().values();
             int responseCount = replies.size() + result.busyPositions().size();
             List<PeerTime> times = replies.stream().map(ProbeReply::time).toList();
             callback.accept(
-                    start.compareTimes(sample, times, sample.wereAllAwaited(awaitedCount, responseCount)), replies);
+                    start.addDelay(result.sendMillis() - submitMillis)
+                            .compareTimes(sample, times, sample.wereAllAwaited(awaitedCount, responseCount)),
+                    replies);
         });
     }
 
@@ -225,7 +229,7 @@ public final class ClockVerifier {
     }
 
     private void waitForConnection() {
-        prober.probePeers(drawPeers(SMALL_PROBE_PEER_COUNT).peers(), 1, result -> {
+        prober.probePeers(QueryClass.POLL, drawPeers(SMALL_PROBE_PEER_COUNT).peers(), 1, result -> {
             if (result.replies().isEmpty()) {
                 retryTimer.setDeadline(clock.getMonotonicMillis() + INITIAL_RETRY_MILLIS);
             } else {

@@ -1,41 +1,70 @@
 package net.redwater.netdb.core.membership.probe;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.membership.state.QueryBudget;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.membership.state.TableReachability;
-import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
- * Puts questions to the members of a table, until a quorum has agreed to each or cannot any more. Unlike a poll's sample, the count
- * is exact. A member that disagrees counts as silent, so a liar gains nothing by that.
+ * Puts questions to the members of a table in random order, until their replies {@link SampleProof prove} that a quorum agrees to each, or
+ * that none does. A small table is thereby counted exactly. A member that disagrees counts as silent, so a liar gains nothing by that.
  */
 public final class QuorumProbe {
     /** The positions in a request, whose reply has one bit for each. */
     public static final int MAX_QUESTION_COUNT = 100;
 
     private static final int MAX_PENDING_COUNT = 64;
-    private static final int INITIAL_SAMPLE_SIZE = 16;
-    private static final int SAMPLE_GROWTH_FACTOR = 4;
-    private static final long REPEAT_DELAY_MILLIS_PER_MEMBER = 20;
+
+    /** So many members are asked at once, so that silent ones cost a small table no timeout. */
+    private static final int MIN_SAMPLE_SIZE = 32;
+
+    /** A {@link Effort#BOUNDED} count asks at most this multiple of the members that it needs if all agree. */
+    private static final int BOUNDED_SAMPLE_FACTOR = 3;
+
     private static final long RETRY_DELAY_MILLIS = 500;
     private static final int MAX_RETRY_COUNT = 5;
+
+    /** What a count spends on members that do not agree. */
+    public enum Effort {
+        /** It asks each member once, and fails unless nearly all agree. */
+        BOUNDED,
+        /** It asks members until the result is proved, and again after {@code BUSY}, which is neither silence nor an answer (O4). */
+        EXHAUSTIVE,
+        /** Like {@link #EXHAUSTIVE}, but it also asks a member again that disagrees, because that may be about to agree. */
+        REPEATING
+    }
+
+    private enum Verdict {
+        /** The replies so far, and those that are expected, cannot decide the question. */
+        NEEDS_SAMPLE,
+        /** The expected replies can prove the quorum. */
+        NEEDS_REPLIES,
+        REACHED,
+        FAILED
+    }
 
     /**
      * A request, and how to read its replies.
@@ -53,21 +82,37 @@ public final class QuorumProbe {
     }
 
     private final MembershipContext context;
+    private final FloodfillTable table;
     private final Questions questions;
-    private final Predicate<TableReachability> isQuorum;
+    private final int quorumSize;
     private final Consumer<BitSet> callback;
-    /** The whole table, with this floodfill, in random order. */
-    private final List<Floodfill> members;
-
     private final int[] agreementCounts;
     private final int[] failureCounts;
+    private final Verdict[] verdicts;
+
+    /** The requests and retry timers, so that those which still wait for the budget end with the count. */
+    private final List<Cancellable> pendingWork = new ArrayList<>();
+
+    /** The members that can agree, in random order. The first {@code askedCount} are the sample. */
+    private List<Floodfill> population = List.of();
+
     private LongPredicate isSilent = position -> false;
     private IntPredicate ownAnswers = index -> true;
-    private boolean retriesDisagreements;
-    private int sampleSize;
+    private QueryClass queryClass = QueryClass.COUNT;
+    private Effort effort = Effort.EXHAUSTIVE;
+    private long deadlineMillis = Long.MAX_VALUE;
+    private int maxSampleSize;
+
+    /** The failures that leave no proof within {@code maxSampleSize}. */
+    private int fatalFailureCount;
+
     private int askedCount;
-    private int pendingCount;
-    private boolean finished;
+
+    /** The members whose replies are expected. */
+    private final Set<Contact> expectedMembers = new HashSet<>();
+
+    /** The retries that wait until no further member can be asked instead. */
+    private final Queue<Runnable> deferredRetries = new ArrayDeque<>();
 
     /** {@code callback} runs once, with the indexes of the questions for which the agreeing members of {@code table} satisfy {@code isQuorum}. */
     public QuorumProbe(
@@ -78,12 +123,13 @@ public final class QuorumProbe {
             Consumer<BitSet> callback) {
         this.context = context;
         this.questions = questions;
-        this.isQuorum = isQuorum;
+        this.table = table;
         this.callback = callback;
-        members = context.drawSample(table.getFloodfills(), table.size());
+        quorumSize = SampleProof.findQuorumSize(table.size(), isQuorum);
         agreementCounts = new int[questions.count()];
         failureCounts = new int[questions.count()];
-        sampleSize = members.size();
+        verdicts = new Verdict[questions.count()];
+        Arrays.fill(verdicts, Verdict.NEEDS_SAMPLE);
     }
 
     /** Returns the question whether a member lists this floodfill, and has not prepared its removal. */
@@ -120,9 +166,9 @@ public final class QuorumProbe {
         probeFactory.apply(table, firstCallback).sendProbes();
     }
 
-    /** Returns the delay between two counts of {@code table} that limits a floodfill to 50 requests a second. */
+    /** Returns the time in which the budget allows a query to every member of {@code table}. */
     public static long getRepeatDelayMillis(FloodfillTable table) {
-        return REPEAT_DELAY_MILLIS_PER_MEMBER * table.size();
+        return (long) (table.size() / QueryBudget.QUERIES_PER_MILLISECOND);
     }
 
     /** Answers the questions of {@link Questions#create}, whose positions {@code reader} has. */
@@ -152,105 +198,150 @@ public final class QuorumProbe {
         return this;
     }
 
-    /** Asks a member again while it disagrees, as after {@code BUSY}, because it may be about to agree. */
-    public QuorumProbe retryDisagreements() {
-        retriesDisagreements = true;
+    public QuorumProbe setQueryClass(QueryClass newQueryClass) {
+        queryClass = newQueryClass;
         return this;
     }
 
-    /** If {@code allowed}, lets a sample decide by a wide margin. A count that is repeated until it succeeds must be exact. */
-    public QuorumProbe allowSample(boolean allowed) {
-        sampleSize = allowed ? Math.min(members.size(), INITIAL_SAMPLE_SIZE) : members.size();
+    public QuorumProbe setEffort(Effort newEffort) {
+        effort = newEffort;
+        return this;
+    }
+
+    /** Makes the questions fail that are undecided at the monotonic time {@code newDeadlineMillis}. */
+    public QuorumProbe setDeadline(long newDeadlineMillis) {
+        deadlineMillis = newDeadlineMillis;
         return this;
     }
 
     public void sendProbes() {
-        while (!finished) {
-            if (IntStream.range(0, questions.count()).allMatch(this::isDecided)) {
+        List<Floodfill> members = table.getFloodfills().stream()
+                .filter(member -> !isSilent.test(member.getPosition()))
+                .toList();
+        maxSampleSize = effort == Effort.BOUNDED
+                ? Math.min(
+                        members.size(),
+                        BOUNDED_SAMPLE_FACTOR * SampleProof.findMinSampleSize(members.size(), quorumSize))
+                : members.size();
+        population = context.drawSample(members, members.size());
+        fatalFailureCount =
+                maxSampleSize + 1 - SampleProof.findMinAgreementCount(population.size(), quorumSize, maxSampleSize);
+        advanceCount();
+    }
+
+    private void advanceCount() {
+        while (true) {
+            updateVerdicts();
+            List<Verdict> current = Arrays.asList(verdicts);
+            boolean needsSample = current.contains(Verdict.NEEDS_SAMPLE);
+            if (!needsSample && !current.contains(Verdict.NEEDS_REPLIES)) {
                 finishCount();
-            } else if (askedCount < sampleSize && pendingCount < MAX_PENDING_COUNT) {
-                askMember(members.get(askedCount++).contact());
-            } else if (sampleSize < members.size()
-                    && IntStream.of(failureCounts).anyMatch(count -> !isSampleSufficient(count))) {
-                sampleSize = Math.min(members.size(), sampleSize * SAMPLE_GROWTH_FACTOR);
-            } else {
                 return;
+            }
+            if (askedCount == maxSampleSize) {
+                while (!deferredRetries.isEmpty()) {
+                    pendingWork.add(context.schedule(RETRY_DELAY_MILLIS, deferredRetries.remove()));
+                }
+                return;
+            }
+            if (expectedMembers.size() == MAX_PENDING_COUNT || !(needsSample || askedCount < MIN_SAMPLE_SIZE)) {
+                return;
+            }
+            askMember(population.get(askedCount++).contact());
+        }
+    }
+
+    /** Replies arrive before timeouts, so a pending query counts against each proof. */
+    private void updateVerdicts() {
+        int size = population.size();
+        int minAgreementCount = SampleProof.findMinAgreementCount(size, quorumSize, askedCount);
+        int minFailureCount =
+                Math.min(fatalFailureCount, SampleProof.findMinAgreementCount(size, size - quorumSize + 1, askedCount));
+        boolean expired = context.getMonotonicMillis() >= deadlineMillis;
+        for (int index = 0; index < verdicts.length; index++) {
+            if (verdicts[index] == Verdict.REACHED || verdicts[index] == Verdict.FAILED) {
+                continue;
+            }
+            if (expired || failureCounts[index] >= minFailureCount) {
+                verdicts[index] = Verdict.FAILED;
+            } else if (agreementCounts[index] >= minAgreementCount) {
+                verdicts[index] = Verdict.REACHED;
+            } else {
+                verdicts[index] = agreementCounts[index] + expectedMembers.size() >= minAgreementCount
+                        ? Verdict.NEEDS_REPLIES
+                        : Verdict.NEEDS_SAMPLE;
             }
         }
     }
 
-    private boolean isDecided(int index) {
-        return isReached(agreementCounts[index])
-                || !isQuorum.test(new TableReachability(members.size(), failureCounts[index]));
-    }
-
-    private boolean isReached(int agreementCount) {
-        return isQuorum.test(new TableReachability(members.size(), members.size() - agreementCount))
-                || isSampleSufficient(sampleSize - agreementCount);
-    }
-
-    /** The margin is two standard deviations or more. */
-    private boolean isSampleSufficient(int failureCount) {
-        return isQuorum.test(new TableReachability(sampleSize, failureCount + (int) Math.sqrt(sampleSize)));
-    }
-
     private void finishCount() {
-        finished = true;
+        pendingWork.forEach(Cancellable::cancel);
         BitSet reached = new BitSet();
-        for (int index = 0; index < agreementCounts.length; index++) {
-            reached.set(index, isReached(agreementCounts[index]));
+        for (int index = 0; index < verdicts.length; index++) {
+            reached.set(index, verdicts[index] == Verdict.REACHED);
         }
         callback.accept(reached);
     }
 
     private void askMember(Contact member) {
-        if (isSilent.test(member.getPosition())) {
-            Arrays.setAll(failureCounts, index -> failureCounts[index] + 1);
-        } else if (member.getPosition() == context.getOwnPosition()) {
+        if (member.getPosition() == context.getOwnPosition()) {
             for (int index = 0; index < questions.count(); index++) {
                 int[] counts = ownAnswers.test(index) ? agreementCounts : failureCounts;
                 counts[index]++;
             }
         } else {
-            pendingCount++;
-            sendRequest(member, new BitSet(), MAX_RETRY_COUNT);
+            expectedMembers.add(member);
+            sendRequest(member, new BitSet(), effort == Effort.BOUNDED ? 0 : MAX_RETRY_COUNT);
+            pendingWork.add(context.schedule(getLateMillis(), () -> handleLateReply(member)));
+        }
+    }
+
+    /** Returns when a request that has just been submitted is late, if it gets the whole budget. */
+    private long getLateMillis() {
+        return RETRY_DELAY_MILLIS
+                + (long) (context.channel().countWaitingQueries(queryClass) / QueryBudget.QUERIES_PER_MILLISECOND);
+    }
+
+    /** Asks another member instead of waiting for the timeout. A late reply still counts. */
+    private void handleLateReply(Contact member) {
+        if (!expectedMembers.contains(member)) {
+            return;
+        }
+        if (context.channel().countWaitingQueries(queryClass) > 0) {
+            pendingWork.add(context.schedule(getLateMillis(), () -> handleLateReply(member)));
+        } else {
+            expectedMembers.remove(member);
+            advanceCount();
         }
     }
 
     private void sendRequest(Contact member, BitSet counted, int retryCount) {
-        context.sendToAll(
+        pendingWork.add(context.sendToAll(
+                queryClass,
                 List.of(member),
                 questions.payload(),
                 1,
-                MembershipContext.TIMEOUT_MILLIS,
-                Priority.UPKEEP,
-                response -> handleResponse(response, member, counted, retryCount));
+                (response, sendMillis) -> handleResponse(response, member, counted, retryCount)));
     }
 
-    /** {@code BUSY} is neither silence nor an answer (O4), so the member is asked again. */
     private void handleResponse(Response response, Contact member, BitSet counted, int retryCount) {
-        if (finished) {
-            return;
-        }
         for (Response.Reply reply : response.replies()) {
             BitSet agreements = questions.decoder().apply(reply.payload()).get(0, questions.count());
             agreements.andNot(counted);
             agreements.stream().forEach(index -> agreementCounts[index]++);
             counted.or(agreements);
         }
-        boolean mayAgreeLater = !response.refusals().isEmpty()
-                || (retriesDisagreements && !response.replies().isEmpty());
+        expectedMembers.remove(member);
+        boolean mayAgreeLater = response.relayBusy()
+                || !response.refusals().isEmpty()
+                || (effort == Effort.REPEATING && !response.replies().isEmpty());
         if (mayAgreeLater && retryCount > 0 && counted.cardinality() < questions.count()) {
-            context.schedule(RETRY_DELAY_MILLIS, () -> {
-                if (!finished) {
-                    sendRequest(member, counted, retryCount - 1);
-                }
-            });
+            deferredRetries.add(() -> sendRequest(member, counted, retryCount - 1));
         } else {
-            pendingCount--;
+
             counted.flip(0, questions.count());
             counted.stream().forEach(index -> failureCounts[index]++);
         }
-        sendProbes();
+        advanceCount();
     }
 }

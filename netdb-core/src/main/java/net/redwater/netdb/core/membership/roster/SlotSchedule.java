@@ -19,7 +19,7 @@ public final class SlotSchedule {
     /** How long after its first unanswered probe a floodfill is removed at the earliest. */
     public static final long REMOVAL_DELAY_MILLIS = 60_000;
 
-    /** How long before a removal the last unanswered probe was sent at most, and so how long after its return one can follow. */
+    /** How long before a removal is prepared the last unanswered probe was sent at most, and so how long after a return that can happen. */
     public static final long MAX_REMOVAL_EVIDENCE_AGE_MILLIS = 4500;
 
     /** The time allowed for an announcement to reach every floodfill. */

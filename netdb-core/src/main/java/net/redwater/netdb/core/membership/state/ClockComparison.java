@@ -36,6 +36,11 @@ public record ClockComparison(
             this(context, context.getWallMillis(), context.clock().getRevision());
         }
 
+        /** Returns the start of a request that has waited {@code delayMillis} for the budget. */
+        public Start addDelay(long delayMillis) {
+            return new Start(context, startMillis + delayMillis, revision);
+        }
+
         /** {@code allAwaited} is false if the request ended before its timeout, with replies outstanding. */
         public ClockComparison compareTimes(PeerSample sample, List<PeerTime> replies, boolean allAwaited) {
             NetworkClock clock = context.clock();

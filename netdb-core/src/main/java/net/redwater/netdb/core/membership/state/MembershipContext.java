@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -33,7 +32,7 @@ public record MembershipContext(
         Environment environment,
         NetworkDefinition network,
         RouterIdentity identity,
-        Channel channel,
+        QueryBudget channel,
         Admission admission,
         RedundancyBudget budget,
         MembershipCache cache,
@@ -129,9 +128,13 @@ public record MembershipContext(
 
     /** Returns whether missing replies to a request sent at {@code sendMillis} may be this router's own fault (O4). */
     public boolean wasStalled(long sendMillis, int timeoutMillis) {
+        return wasPaused(sendMillis, timeoutMillis) || admission.getPressure() >= 1;
+    }
+
+    /** Returns whether the timeout of a request sent at {@code sendMillis} has fired so late that replies may still be queued. */
+    public boolean wasPaused(long sendMillis, int timeoutMillis) {
         return getMonotonicMillis() - sendMillis
-                        > timeoutMillis + 2 * admission.getTimeoutExtensionMillis() + MAX_TIMER_LAG_MILLIS
-                || admission.getPressure() >= 1;
+                > timeoutMillis + 2 * admission.getTimeoutExtensionMillis() + MAX_TIMER_LAG_MILLIS;
     }
 
     /** Sends one payload to 1 to 32 {@code peers}, and responds once {@code replyCount} of them have replied. */
@@ -142,11 +145,18 @@ public record MembershipContext(
             int timeoutMillis,
             Priority priority,
             Consumer<Response> callback) {
-        List<Request.Target> targets = Request.Target.createAll(peers, payload);
-        List<Request.CompletionRule> rules = createRules(peers.size(), replyCount);
-        int attachmentLimit = Math.min(peers.size(), MAX_ATTACHMENT_COUNT);
+        return channel.send(createRequest(peers, payload, replyCount, timeoutMillis, priority), callback);
+    }
+
+    /** Like the other overload, for upkeep of {@code queryClass} with the usual timeout. */
+    public Cancellable sendToAll(
+            QueryClass queryClass,
+            List<Contact> peers,
+            byte[] payload,
+            int replyCount,
+            QueryBudget.ResponseListener listener) {
         return channel.send(
-                new Request(targets, rules, attachmentLimit, null, false, timeoutMillis, priority), callback);
+                queryClass, createRequest(peers, payload, replyCount, TIMEOUT_MILLIS, Priority.UPKEEP), listener);
     }
 
     /**
@@ -187,6 +197,14 @@ public record MembershipContext(
     /** Returns up to {@code count} distinct random elements, in time proportional to {@code count}. */
     public <T> List<T> drawSample(List<T> elements, int count) {
         return RandomSelection.selectElements(environment.random(), elements, count);
+    }
+
+    private static Request createRequest(
+            List<Contact> peers, byte[] payload, int replyCount, int timeoutMillis, Priority priority) {
+        List<Request.Target> targets = Request.Target.createAll(peers, payload);
+        List<Request.CompletionRule> rules = createRules(peers.size(), replyCount);
+        int attachmentLimit = Math.min(peers.size(), MAX_ATTACHMENT_COUNT);
+        return new Request(targets, rules, attachmentLimit, null, false, timeoutMillis, priority);
     }
 
     private static List<Request.CompletionRule> createRules(int targetCount, int replyCount) {

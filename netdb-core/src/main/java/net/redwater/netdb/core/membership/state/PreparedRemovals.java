@@ -4,7 +4,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -49,9 +51,6 @@ public final class PreparedRemovals {
         }
     }
 
-    /** Covers the confirmations until the next slot, and the count in which a peer uses one. */
-    private static final long MAX_CONFIRMATION_AGE_MILLIS = 2 * SlotSchedule.SLOT_MILLIS;
-
     private final MembershipContext context;
     private final LocalRoster local;
     private final MembershipStore store;
@@ -73,6 +72,16 @@ public final class PreparedRemovals {
     /** Agrees to the removal of {@code members} until the next slot. */
     public void prepareRemovals(Collection<Member> members) {
         members.forEach(member -> prepareRemoval(member, State.PREPARED));
+    }
+
+    /** Prolongs the agreement to those of {@code members} that it has stored already. This floodfill vouches for none of them meanwhile. */
+    public void renewRemovals(Collection<Member> members) {
+        for (Member member : members) {
+            PreparedRemoval removal = findListedRemoval(member.getPosition());
+            if (removal != null && removal.state == State.PREPARED && removal.durable) {
+                removal.dueMillis = context.getMonotonicMillis();
+            }
+        }
     }
 
     /** Like {@link #prepareRemovals}, for {@code members} that are due only because the loss timeout has passed. */
@@ -99,6 +108,13 @@ public final class PreparedRemovals {
                         && isPending(position)
                         && removal.durable
                         && context.getMonotonicMillis() - removal.dueMillis < SlotSchedule.SLOT_MILLIS;
+    }
+
+    /** Returns the positions of the members of {@code table} whose removal is pending. */
+    public Set<Long> findPendingPositions(FloodfillTable table) {
+        return removalsByPosition.keySet().stream()
+                .filter(position -> isPending(position) && table.findFloodfill(position) != null)
+                .collect(Collectors.toSet());
     }
 
     /** Returns {@code table} without the members whose removal is pending. */
@@ -200,11 +216,15 @@ public final class PreparedRemovals {
                         .toList());
     }
 
+    /** Confirmations are given for a slot after the member was due, and each binds for the count in which a peer uses it. */
     private boolean isExpired(long position) {
         PreparedRemoval removal = removalsByPosition.get(position);
         return removal != null
                 && isPending(position)
-                && context.getMonotonicMillis() - removal.dueMillis >= MAX_CONFIRMATION_AGE_MILLIS;
+                && context.getMonotonicMillis() - removal.dueMillis
+                        >= SlotSchedule.SLOT_MILLIS
+                                + RemovalSchedule.getBindingMillis(
+                                        local.getTable().size());
     }
 
     private void deleteRow(PreparedRemoval removal) {
