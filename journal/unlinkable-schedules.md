@@ -49,8 +49,18 @@ An outage of D seconds makes a service overdue if it covers the rest of its rene
 | The detection of a second process with the same identity | Unchanged if their records differ. Two firewalled copies are detected only after the next renewal. |
 | A renewal's priority under overload | It is restored from the row. |
 
+## Results
+
+| Check | Before | After |
+|---|---|---|
+| Services dated within 5 s of their host's record, of 20, in 2 restarts of a real process | 20, 20 | 0, 0; no version changed |
+| `UnlinkableScheduleTest`, with an immediate publish in place of `resumeService` for the old code | 17 of its first 27 cases fail | All pass |
+
+A wrong guess: that the correction of a tolerated clock error moves the wall time, and so republishes every record. It does not, and neither does a rotation (R3).
+
 ## What remains
 
+- A restored save is trusted until its renewal. If the backup is under 10 minutes old, and the lost run has shortened or withdrawn the record, the service is dark until then.
 - Services that lapse together return together. [The threat model](../docs/threat-model.md#linking-a-service-to-its-host) lists the rest.
 - The first start after an upgrade has no rows, and publishes all services at once. The router's record then waits.
 - A relay's start is visible to anyone who pings it. Only a service that stays on its schedule is safe from that observer.

@@ -331,7 +331,14 @@ final class Republisher {
     }
 
     private void schedulePublish(long monotonicMillis) {
-        schedulePublish(monotonicMillis, this::publishRecord);
+        schedulePublish(monotonicMillis, () -> {
+            // A retry or a deferred publish can be pending during a suspend too.
+            if (context.getMonotonicMillis() - nextPublishMillis > OperationGuard.CALL_TIMEOUT_MILLIS) {
+                publishSeparately();
+            } else {
+                publishRecord();
+            }
+        });
     }
 
     private void schedulePublish(long monotonicMillis, Runnable task) {

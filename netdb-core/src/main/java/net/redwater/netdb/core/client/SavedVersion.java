@@ -29,6 +29,7 @@ final class SavedVersion {
 
     private final Map<RoutingKey, List<Long>> replicaPositionsByRoutingKey = new LinkedHashMap<>();
     private long timeOriginMillis;
+    private long wallOriginMillis;
     private @Nullable FloodfillTable checkedTable;
 
     private SavedVersion(ClientContext context, OperationResult result, RecordBody body, long startTimeMillis) {
@@ -122,6 +123,7 @@ final class SavedVersion {
     /** Makes the current clock the reference of {@link #getStartMillis} and {@link #hasClockMoved}. */
     void acceptClock() {
         timeOriginMillis = getTimeOriginMillis(context);
+        wallOriginMillis = getWallOriginMillis();
     }
 
     /** Gives the next publish the priority that follows from the age of this version. */
@@ -146,12 +148,9 @@ final class SavedVersion {
                         + context.network().parameters().maxClockSkewMillis();
     }
 
-    /**
-     * Returns whether the network's time has moved so far that readers may refuse the record's times. An error of this router's clock
-     * alone is not in the publish time, and must not move its records (R12).
-     */
+    /** Returns whether the wall time has been adjusted so far that readers may refuse the record's times. */
     boolean hasClockMoved() {
-        return Math.abs(getTimeOriginMillis(context) - timeOriginMillis)
+        return Math.abs(getWallOriginMillis() - wallOriginMillis)
                 > context.network().parameters().maxClockSkewMillis() / 2;
     }
 
@@ -170,6 +169,10 @@ final class SavedVersion {
 
     private List<RoutingKey> computeRoutingKeys() {
         return context.network().getRoutingKeys(context.environment().crypto(), record);
+    }
+
+    private long getWallOriginMillis() {
+        return context.environment().clock().getWallTimeMillis() - context.getMonotonicMillis();
     }
 
     private static long getTimeOriginMillis(ClientContext context) {

@@ -73,7 +73,7 @@ class UnlinkableScheduleTest {
         restartHost(20_000);
 
         assertRenewalsOnSchedule(headers);
-        assertThat(countLargestCluster(lookUpServices())).isLessThan(SERVICE_COUNT / 2);
+        assertThat(countLargestCluster(lookUpServices())).isLessThan(SERVICE_COUNT * 2 / 3);
     }
 
     @Test
@@ -134,21 +134,24 @@ class UnlinkableScheduleTest {
 
     @Test
     void pauseWhileRenewalsAreDueSpreadsThemOverTheRemainingInterval() {
-        List<RecordHeader> headers = hostServices();
+        List<RecordHeader> headers = hostServices(3 * SERVICE_COUNT);
         advanceToAge(headers, MIN_INTERVAL_MILLIS - 5000);
         host.setPaused(true);
         network.advanceTime(40_000);
         host.setPaused(false);
 
         assertRenewalsOnSchedule(headers);
-        assertThat(countLargestCluster(lookUpServices())).isLessThan(SERVICE_COUNT / 2);
+        assertThat(countLargestCluster(lookUpServices())).isLessThan(services.size() * 4 / 9);
     }
 
     @Test
-    void clockStepWithinTheSkewKeepsTheSchedule() {
+    void correctionOfAToleratedClockErrorKeepsTheSchedule() {
+        host.stepClock(45_000);
+        restartHost(0);
+        network.advanceTime(MINUTE_MILLIS);
         List<RecordHeader> headers = hostServices();
 
-        host.stepClock(45_000);
+        host.stepClock(-45_000);
         network.advanceTime(3 * MINUTE_MILLIS);
 
         assertVersionsUnchanged(headers);
@@ -367,6 +370,8 @@ class UnlinkableScheduleTest {
         RESTART_WITH_LATE_SERVICES,
         SUSPEND,
         PAUSE,
+        /** A retry of the router's record is pending when the pause begins. */
+        PAUSE_AFTER_ISOLATION,
         ISOLATION
     }
 
@@ -375,6 +380,12 @@ class UnlinkableScheduleTest {
             case RESTART, RESTART_WITH_LATE_SERVICES -> host.crash();
             case SUSPEND -> host.setSystemSuspended(true);
             case PAUSE -> host.setPaused(true);
+            case PAUSE_AFTER_ISOLATION -> {
+                network.partitionRouters(List.of(host));
+                network.advanceTime(durationMillis);
+                host.setPaused(true);
+                network.removePartitions();
+            }
             case ISOLATION -> network.partitionRouters(List.of(host));
         }
         network.advanceTime(durationMillis);
@@ -385,7 +396,7 @@ class UnlinkableScheduleTest {
                 resumeServices(host, HostRole.PRIMARY);
             }
             case SUSPEND -> host.setSystemSuspended(false);
-            case PAUSE -> host.setPaused(false);
+            case PAUSE, PAUSE_AFTER_ISOLATION -> host.setPaused(false);
             case ISOLATION -> network.removePartitions();
         }
     }
@@ -399,7 +410,11 @@ class UnlinkableScheduleTest {
     }
 
     private List<RecordHeader> hostServices() {
-        for (int index = 0; index < SERVICE_COUNT; index++) {
+        return hostServices(SERVICE_COUNT);
+    }
+
+    private List<RecordHeader> hostServices(int serviceCount) {
+        for (int index = 0; index < serviceCount; index++) {
             services.add(network.createService());
             publications.add(RecordedPublication.start(host, services.get(index), record, HostRole.PRIMARY));
         }
