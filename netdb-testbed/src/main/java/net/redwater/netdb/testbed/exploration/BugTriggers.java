@@ -87,7 +87,7 @@ final class BugTriggers {
                         > ReplicaGroups.GROUP_SIZE);
     }
 
-    /** A call overlaps the downtime of erased founders, or the recovery from it. They are most of the floodfills. */
+    /** A lookup begins while most floodfills are down and about to restart with empty disks. */
     boolean overlapsErasureOfFounders() {
         return violation.kind() == FindingKind.PROMISE_1
                 && isFailedCall(lookup -> 2

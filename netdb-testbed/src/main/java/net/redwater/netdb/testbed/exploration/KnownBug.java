@@ -14,7 +14,7 @@ public enum KnownBug {
     RESTORE_DROPS_MEMBERS("257", FaultPattern.ERASED_FOUNDERS, 0.024, BugTriggers::followsRestoreThatDropsMembers),
     SAVE_BEFORE_PROOF("460", FaultPattern.ROLLBACK, 0.003, BugTriggers::followsSaveBeforeProof),
     LISTING_BY_ONE_SIDE("461", FaultPattern.GROWTH_DURING_PARTITION, 0.006, BugTriggers::followsListingByOneSide),
-    RETURN_AFTER_REMOVAL("463", FaultPattern.REMOVED_REPLICAS, 0.004, BugTriggers::followsReturnAfterRemoval),
+    RETURN_AFTER_REMOVAL("463", FaultPattern.REMOVED_REPLICAS, 0.0033, BugTriggers::followsReturnAfterRemoval),
     ERASED_FOUNDERS("510", FaultPattern.ERASED_FOUNDERS, 0.002, BugTriggers::overlapsErasureOfFounders);
 
     /** The probability that a bug whose rate is unchanged exceeds its limit. */
@@ -36,9 +36,12 @@ public enum KnownBug {
     /** Returns the bug whose trigger and effect every violation in {@code findings} has. */
     static Optional<KnownBug> recognizeFindings(FaultPattern pattern, ObservedRun run, Findings findings) {
         List<Violation> violations = findings.getRetainedViolations();
-        if (violations.isEmpty() || violations.size() != findings.getViolationCount()) {
-            return Optional.empty();
-        }
+        return violations.isEmpty() || violations.size() != findings.getViolationCount()
+                ? Optional.empty()
+                : recognizeViolations(pattern, run, violations);
+    }
+
+    static Optional<KnownBug> recognizeViolations(FaultPattern pattern, ObservedRun run, List<Violation> violations) {
         return Stream.of(values())
                 .filter(bug -> bug.pattern == pattern
                         && violations.stream().allMatch(violation -> bug.trigger.test(new BugTriggers(run, violation))))

@@ -22,16 +22,21 @@ final class TableHistory implements NodeCustomizer {
 
     @Override
     public void observeNode(int routerIndex, RouterNode node, LongSupplier clockMicros) {
-        NavigableMap<Long, Tables> changes =
-                changesByRouterIndex.computeIfAbsent(routerIndex, unused -> new TreeMap<>());
         Membership membership = node.getMembership();
         membership.addListener(() -> {
             List<FloodfillTable> writeTables = membership.getWriteTables();
             FloodfillTable current = membership.getTable();
-            changes.put(
+            recordTables(
+                    routerIndex,
                     clockMicros.getAsLong(),
                     new Tables(current, writeTables.isEmpty() ? current : writeTables.get(writeTables.size() - 1)));
         });
+    }
+
+    void recordTables(int routerIndex, long timeMicros, Tables tables) {
+        changesByRouterIndex
+                .computeIfAbsent(routerIndex, unused -> new TreeMap<>())
+                .put(timeMicros, tables);
     }
 
     /** A stopped router keeps its last tables. */
