@@ -138,6 +138,7 @@ each decision; [docs](../docs) has the current ones.
 - [Telling the machines' delay from the protocol's](run-instruments.md)
 - [What the history checker may know](history-checker.md)
 - [What random scenarios found](random-scenarios.md)
+- [Tests that do not depend on one timing](unpinned-tests.md)
 - [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)
 - [A checker that fails every wrong answer](stricter-checker.md)
 - [Publishes and relays under overload](deferred-publishes.md)

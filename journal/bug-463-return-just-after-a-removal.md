@@ -17,4 +17,4 @@ None of these was built.
 
 **Test.** `ReturnAfterRemovalTest` is expected to fail: all 12 readers get `UNAVAILABLE`. With a silent third for 40 s instead of 100, all find the record.
 
-Seed 1489 is one of CI's, and the fixes since 61c2c3a4 have only shifted its timing. It still runs there, and must fail with exactly that one lookup. Undoing those fixes would bring back wrong answers.
+That test failed as expected with all of 10 salts. The routers' tables in seed 1489 [show this trigger](unpinned-tests.md#random-scenarios).

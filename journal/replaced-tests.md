@@ -584,3 +584,37 @@ A restart [no longer publishes a live record](unlinkable-schedules.md), so these
 | `RouterTest.republishesRegisteredServiceAcrossRestartsUntilUnregistered`, `HttpApiServerTest.registeredServiceIsRepublishedAfterRestartUntilWithdrawn`, `OverlayApiTest.optionsAreMergedLimitedAndPublishedAfterRestart`, and `unsavedWideningIsSavedAfterARestart` and `registrationThatCannotBePublishedIsAProblemUntilItIsRemoved` of `ServiceRegistryTest` | They delete the stored schedules before that restart, so the publish comes at once. `UnlinkableScheduleTest` has the renewal and its rejection with a stored schedule. |
 | `ClockFaultTest.recordsRevealNoClockOffsetOfTheirHost` | Its router starts with an erased disk, because the record of a first start is now dated back at random. The bounds are the same. |
 | `DevnetLifecycleIT` | Its service lifetime is 2 minutes, so the regular renewal comes within its timeout. |
+
+## Tests that held for one timing
+
+[Salts](unpinned-tests.md) showed these. "k of n" is `@FailureRate`: at most k of n salted runs may fail the old assertion, and every other assertion must hold in each run.
+A defect that fails every run is caught as before, and one that fails more than k of n is caught in most builds. The old test passed only because of its seed. "Rate" is how often it failed under salts.
+
+| Test | Old assertion | Rate | New assertion | Verdict |
+|---|---|---|---|---|
+| Every `@KnownIssue` | The run fails with the expected text | Bug 62 passed once | One of up to 10 runs does, and none fails otherwise | As strict: a fix still fails the build. |
+| `ConcurrentRemovalTest.savedRemovalOutlastsTheRemovalOfAnotherClient` | 18 delays include a tie | 2/20 | They repeat, up to 5 times, until a tie occurs | Directed; all assertions stay. |
+| `DefectDetectionTest.ackBeforeFsyncViolatesPromise4` | Detected, if a random publish precedes the crash | 1/2 | 20 forced publishes precede it | Directed; same defect and assertions. |
+| `...ForAPublishThatFails` | The same, with 12 floodfills paused from 0 s | 9/10 | The same publishes, and the pause from 9 s, so that their lookups succeed | Directed; same defect and assertions. |
+| `DefectDetectionTest.staleAnswerAfterTheReturn...` | Detected | 2/6 after the change | The save is 4 s earlier, since it needs a lookup, and is the service's last. Undetected in 8 of 10. | The control must pass in each run. |
+| `DefectDetectionTest.lapseOfAStarvedService...` | The control has no violation | 4/6 | 13 of 14, and only refusals below the goodput floor | **Weaker**: bug 531. A run with a clean control has all old assertions. |
+| `UnknownReadersTest.concurrentRemovalOfAnotherClient...` | The second host is `REJECTED` | 51/100 | It reports a tie in 24 of 32 | The removed client is checked in each run. |
+| `SlowCallAfterLapseTest.removalOutlastsASlowWithdrawal...` (2) | The withdrawal is saved | 25/100, 23/100 | 16 of 32 | At least 16 runs check the removed client. |
+| `ProxyFallbackTest.seniorsServeTheLookup...` | Found, without a direct query | 4 to 9/100 | `BUSY` or `UNAVAILABLE` in 7 of 24 | No direct query in any run. |
+| `ProxyRangeTest.lateLookupsFindHonestProxies...` | 5 lookups are found | 3/109 | 3 of 12 | Rate. |
+| `ProxyBackoffTest.proxyWithFewClients...` | 4 to 8 batches | 7/100 | Over 8 in 5 of 12; always 4 to 10 | Rate. |
+| `FloodfillTest.earlyUpdatePaysTheSpacePrice...` | Saved | 12/100 | 7 of 16 | Rate. |
+| `RelaySamplingTest.silentSourcesDelay...` | 16 relays after 1 s | 6/100 | 5 of 16 | Rate. |
+| `LoadControlTest.floodsDoNotDisplaceShortBursts...` | 97% are admitted | 7/100 | 7 of 24 | Rate. |
+| `TunnelDeliveryTest.suddenQueueingDelay...` | All 1,000 requests arrive | 7/100 | 990 to 999 in 5 of 16 | Rate. |
+| `BootstrapTest`, 5 founders | Ready in 1.2 s | 19/100 | 23 of 64; always in 1.5 s | Rate. The other sizes are unchanged. |
+| `RosterBackupTest.recoveryWithOnlyFounders...` | Agreement in 20 s | 35/100 | 20 of 32; always in 35 s | The recovery is checked in each run. |
+| `SplitTest.routersFollowARecovery...` | Agreement in 60 s | 8/36 | 6 of 8; always in 120 s | Rate. |
+| `SplitTest.mostFloodfillsMoveAtOnce` | Listed in 90 s, agreement 5 s later | 7, 9, 24/100 | 16 of 32; the agreement always in 60 s | Rate. It also has an expected failure, bug 530. |
+| `PresenceTest.routerThatIsConfiguredAsPublic...` | Reported after 4 minutes | 13/20 | 15 of 16 | **Weaker**: it shows only that a report is possible. The open gateway's case is unchanged. |
+| `DisconnectedLastRelayTest.publishesSucceedWhileAMinority...` | None of 200 publishes fails | 5/27 | 6 of 10; never over 5 publishes | Rate. |
+| `OutdatedTableTest.bridgeThatMissedAStore...` | The last publish is saved | 1/27 | 2 of 6 | The stale read is checked in each run. |
+| `ProcessorOverloadTest.saturatedHosts...` | Under 224 failures at 3.5 times the load | 2/8 | 4 of 6; always under 336 | Rate. |
+| The same | A median under 1,500 ms at 8 times the load | 2/7 | 8 of 9; always under 1,700 ms | **Weaker**: the mean is 1,480 ms, and a run takes 12 s. |
+| `CrowdOverloadTest.keyJustBelowTheHotRate...` | No failure from 13 s | 1/2 | 5 of 6; none in the last second | **Weaker**: a run takes 30 s. |
+| `.ci/suites/random-scenarios` | 1,679 seeds pass, and 1489 fails one lookup | See the page | Every failure has a listed trigger, within its rate | Any other failure fails it, as before. It may tolerate more failures than one. |

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -348,6 +349,12 @@ class SplitTest {
 
         long waitMillis = cluster.measureMillis(() -> cluster.waitForAgreement(founderCount, 60_000));
         assertThat(waitMillis).as("usual time until the agreement").isLessThanOrEqualTo(5000);
+    }
+
+    @Test
+    @KnownIssue(bug = "530", failure = "time until the listing", maxRunCount = 120)
+    void floodfillsThatMoveAtOnceAreListedWithinTenMinutes() {
+        moveFloodfills(5, 3, 600_000);
     }
 
     private static MembershipCluster moveFloodfills(int founderCount, int movedCount, long timeoutMillis) {

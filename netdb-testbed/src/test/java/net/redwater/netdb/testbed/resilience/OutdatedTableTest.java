@@ -32,6 +32,7 @@ import net.redwater.netdb.testbed.driver.ForwardingStorage;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +113,7 @@ class OutdatedTableTest {
     }
 
     @Test
+    @FailureRate(runCount = 6, maxFailureCount = 2, failure = "publish by router 20")
     void bridgeThatMissedAStoreCompletesNoReadInTheOldTable() {
         SimulatedNetwork network = startNetwork(9);
         network.advanceTime(44_000 - network.getTimeMillis() % 10_000);
