@@ -20,6 +20,7 @@ each decision; [docs](../docs) has the current ones.
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
 - [The last relay asks the fastest quorum](fastest-quorum.md)
 - [What forms the tail of lookups](lookup-tail.md)
+- [Routes of hot keys, and the retry after a withdrawal](slow-tunnel-routes.md)
 - [One ephemeral key per tunnel, and smaller requests](query-sessions.md)
 - [A last relay must not use a query twice, or late](query-replay.md)
 - [A source address proves nothing about a role](sender-authentication.md)
@@ -102,6 +103,8 @@ each decision; [docs](../docs) has the current ones.
 - [Knowing which floodfills are reachable without revealing who needs them](floodfill-survey.md)
 - [Sharing a relay's tunnel table](relay-table.md)
 - [One estimator and one health state per tunnel](tunnel-health.md)
+- [Avoiding the slowest tunnel of five](slowest-tunnel.md)
+- [Redundancy by the rank of a tunnel](graded-redundancy.md)
 - [Repairing loss with half the acknowledgments](link-repair.md)
 
 ## Router and command

@@ -618,3 +618,16 @@ A defect that fails every run is caught as before, and one that fails more than 
 | The same | A median under 1,500 ms at 8 times the load | 2/7 | 8 of 9; always under 1,700 ms | **Weaker**: the mean is 1,480 ms, and a run takes 12 s. |
 | `CrowdOverloadTest.keyJustBelowTheHotRate...` | No failure from 13 s | 1/2 | 5 of 6; none in the last second | **Weaker**: a run takes 30 s. |
 | `.ci/suites/random-scenarios` | 1,679 seeds pass, and 1489 fails one lookup | See the page | Every failure has a listed trigger, within its rate | Any other failure fails it, as before. It may tolerate more failures than one. |
+
+## A client's fifth tunnel
+
+[A client's pool](slowest-tunnel.md) has 5 tunnels instead of 4. The model that changed it also changed these tests.
+
+| Change | Reason |
+|---|---|
+| Counts of tunnels, builds and relays in the tests of `core/tunnel` and in `DisconnectedLastRelayTest` | They follow the pool's size. `tunnelsThatRefuseEveryRequest...` makes 4 of 5 refuse instead of 3 of 4. |
+| `TunnelUpkeepTest.lastingQueueingDelay...` applies its limits of 35 and 28 probes per 4 tunnels | Each tunnel is probed. Over 200 draws the mean rose from 21.6 to 26.5 with a first version of the change. In total this is **weaker** by a quarter. |
+| `FloodfillFallbackTest.fallbackFindsPathsInASplit...` allows 16 of 40 draws over its 8 s | It held for one seed. Before the change, 41 of 200 seeds failed. |
+| `TunnelDeliveryTest.buildsAndRequestsSurviveLossOnSlowLinks` takes 100 pools instead of 10, and allows the loss of 5% of the requests, 3% of the builds and 2 tunnels | It allowed no loss, which one retransmission cannot achieve: before the change, 17 of 30 seeds failed. It is formally **weaker**, and fails without retransmissions. |
+
+`FirstHopTest.isolationKeepsTheFirstHopsAndContactsFewOtherRelays` is unchanged and passes, but contacts 7 relays instead of 6 on 13 of 30 other seeds, and did on 17 before.

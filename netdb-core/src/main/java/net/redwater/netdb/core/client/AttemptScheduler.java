@@ -209,8 +209,16 @@ final class AttemptScheduler {
     /** A proxy's timeout is several times its usual time. No response is awaited for that long from a withdrawn tunnel, and after a loss none from a replaced one. */
     private boolean isOverdue(long nowMillis) {
         return nowMillis >= attempts.getOverdueMillis()
-                || (nowMillis >= dueMillis && attempts.isLatestWithdrawn())
+                || ((nowMillis >= dueMillis || isFirstDirectLookup()) && attempts.isLatestWithdrawn())
                 || (nowMillis >= attempts.getLossMillis() && attempts.isLatestReplaced());
+    }
+
+    /** Its retry awaits no timeout. That adds at most one attempt to a lookup, and none under congestion, which withdraws tunnels too. */
+    private boolean isFirstDirectLookup() {
+        return settings.rank() == AttemptQueue.Rank.LOOKUP
+                && attempts.getCount() == 1
+                && dueMillis == deadlineMillis
+                && !context.lane().isCongested();
     }
 
     private void retryAttempt(AttemptQueue.Rank rank) {

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.tunnel.PoolKind;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,7 @@ final class HotKeys {
 
     private static final long FALLBACK_INTERVAL_MILLIS = 30_000;
 
-    /** As many as a client's pool has tunnels. */
-    private static final int MAX_ROUTE_COUNT = 4;
+    private static final int MAX_ROUTE_COUNT = PoolKind.CLIENT.getMaxTunnelCount();
 
     /**
      * How the last proxied lookup through one tunnel succeeded. It is reused only through that tunnel, so that neither

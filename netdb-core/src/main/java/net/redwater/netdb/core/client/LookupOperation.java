@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.client;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,6 +27,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.runtime.Wait;
+import net.redwater.netdb.core.tunnel.QuantileRange;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +104,17 @@ final class LookupOperation implements AttemptScheduler.Operation {
         context.hotKeys()
                 .adoptListing(target.getKey(), routingKey, context.membership().getHotKeys());
         Referral referral = getReferral();
-        state = referral.isHot() && environment.random().nextInt(100) < referral.proxiedPercent()
+        state = referral.isHot() && 100 * drawTunnelQuantile() < referral.proxiedPercent()
                 ? State.ASKING_PROXIES
                 : State.ASKING_REPLICAS;
+    }
+
+    /** Is uniform over all identities' lookups, so the replicas get their share. It goes to the slowest tunnels, since proxies add a round trip. */
+    private double drawTunnelQuantile() {
+        List<Tunnel> tunnels = context.tunnels().getTunnels();
+        QuantileRange range =
+                tunnels.isEmpty() ? QuantileRange.ALL : tunnels.get(0).getRoundTripQuantiles();
+        return context.environment().random().nextDouble(range.min(), range.max());
     }
 
     void start() {

@@ -30,6 +30,9 @@ final class ProxiedLookup {
     private static final int REPLICAS_TIMEOUT_MILLIS = 2500;
     private static final long MIN_TRANSFER_MILLIS = 550;
 
+    /** Through the slower half of the tunnels, a client asks a redundant proxy even if it knows a working one. */
+    private static final double MIN_REDUNDANT_PROXY_QUANTILE = 0.5;
+
     /** About the batch window that replicas with 128 KB/s impose. */
     private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
 
@@ -152,7 +155,8 @@ final class ProxiedLookup {
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
         // With a redundant proxy, a silent, stalling or distant one causes no delay.
-        boolean redundant = route.proxies().size() < answerCount
+        boolean redundant = (route.proxies().size() < answerCount
+                        || attempt.tunnel().getRoundTripQuantiles().min() >= MIN_REDUNDANT_PROXY_QUANTILE)
                 && selector.allowsRedundantProxy(referral.proxyCount())
                 && context.lane().hasSlack();
         ProxySelector.Selection selection = selector.selectProxies(

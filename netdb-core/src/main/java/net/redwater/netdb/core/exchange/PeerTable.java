@@ -76,8 +76,7 @@ final class PeerTable {
 
         /** Returns after how long a reply is late. */
         long getTimeoutMillis() {
-            double expectedMillis =
-                    isMeasured() ? roundTripMillis : unknownRoundTripMillis + 2 * unknownDeviationMillis;
+            double expectedMillis = isMeasured() ? roundTripMillis : getUnknownBoundMillis();
             double extensionMillis = (double) admission.getTimeoutExtensionMillis();
             return (long) Math.ceil(Math.min(
                     MAX_TIMEOUT_MILLIS + extensionMillis,
@@ -146,6 +145,11 @@ final class PeerTable {
         Peer peer = peers.computeIfAbsent(endpoint, unused -> new Peer());
         peer.discardOldObservations(nowMillis);
         return peer;
+    }
+
+    /** Returns a round trip that few peers exceed. */
+    double getUnknownBoundMillis() {
+        return unknownRoundTripMillis + 2 * unknownDeviationMillis;
     }
 
     /** Returns by how much a datagram may exceed its expected time before it is late. */

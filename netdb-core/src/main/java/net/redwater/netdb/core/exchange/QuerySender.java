@@ -259,7 +259,12 @@ final class QuerySender {
         return candidateMask == 0
                 ? 0
                 : TargetSelection.selectTargets(
-                        rules, surplusCount, expectedMask, candidateMask, selective ? costs : new double[costs.length]);
+                        rules,
+                        surplusCount,
+                        expectedMask,
+                        candidateMask,
+                        selective ? costs : new double[costs.length],
+                        dispatcher.getPeers().getUnknownBoundMillis());
     }
 
     private boolean trySendQueries(int targetMask, long nowMillis) {

@@ -23,12 +23,17 @@ final class TargetSelection {
 
     /**
      * Returns the targets of {@code candidateMask} that, with those of {@code expectedMask}, exceed every rule by {@code
-     * surplusCount}, or come as close as possible. The highest cost among them is as low as possible, because the slowest
-     * reply decides when the rules hold. Within that cost, targets that serve several rules are preferred.
+     * surplusCount}, or come as close as possible. No cost among them exceeds {@code toleratedCost} needlessly, because the slowest
+     * reply decides when the rules hold. Within that limit, targets that serve several rules are preferred.
      */
     static int selectTargets(
-            List<Request.CompletionRule> rules, int surplusCount, int expectedMask, int candidateMask, double[] costs) {
-        double maxCost = 0;
+            List<Request.CompletionRule> rules,
+            int surplusCount,
+            int expectedMask,
+            int candidateMask,
+            double[] costs,
+            double toleratedCost) {
+        double maxCost = toleratedCost;
         for (Request.CompletionRule rule : rules) {
             int cheapestMask = selectCheapest(
                     rule.targetMask() & candidateMask, countMissingReplies(rule, expectedMask) + surplusCount, costs);

@@ -135,6 +135,10 @@ final class ManagedPool implements TunnelPool {
                 : kind;
     }
 
+    QuantileRange getRoundTripQuantiles(OriginTunnel tunnel) {
+        return ranking.getRoundTripQuantiles(tunnel);
+    }
+
     boolean hasDemand() {
         return !demands.isEmpty();
     }
@@ -228,6 +232,12 @@ final class ManagedPool implements TunnelPool {
     /** A request got no useful response. Floodfills can cause this, so it may only affect the order of the tunnels (R12). */
     void demoteTunnel(OriginTunnel tunnel) {
         ranking.demoteTunnel(tunnel);
+        ranking.avoidSlowestTunnel();
+    }
+
+    /** A tunnel has answered, which may have changed its health or its round trip. */
+    void handleAnswer() {
+        ranking.avoidSlowestTunnel();
     }
 
     /** Returns whether a probe may start that makes the last relay exchange {@code extraDatagramCount} further datagrams. */
@@ -287,9 +297,10 @@ final class ManagedPool implements TunnelPool {
     private void maintainTunnels() {
         // One at a time, because a tunnel's use depends on those that remain.
         OriginTunnel surplus;
-        while ((surplus = ranking.findSurplusTunnel(kind.getTunnelCount())) != null) {
+        while ((surplus = ranking.findSurplusTunnel(kind.getMaxTunnelCount())) != null) {
             retireTunnel(surplus);
         }
+        ranking.avoidSlowestTunnel();
         long nowMillis = context.getNowMillis();
         boolean expanded = nowMillis >= expansionMillis;
         long deadlineMillis = expanded ? DeadlineTimer.NEVER : expansionMillis;
@@ -298,10 +309,16 @@ final class ManagedPool implements TunnelPool {
             deadlineMillis = Math.min(
                     deadlineMillis, provisional ? nowMillis + PROVISIONAL_POLL_MILLIS : tunnel.getExpiryMillis());
         }
-        if (!buildScheduler.completePool(expanded ? kind.getTunnelCount() : 1) || deadlineMillis <= nowMillis) {
+        if (!buildScheduler.completePool(expanded ? getTargetCount() : 1) || deadlineMillis <= nowMillis) {
             deadlineMillis = nowMillis + buildScheduler.getRoundDelayMillis(INCOMPLETE_POLL_MILLIS);
         }
         maintenanceTimer.setDeadline(deadlineMillis);
+    }
+
+    private int getTargetCount() {
+        return ranking.getWorkingPaths().size() >= kind.getTunnelCount()
+                ? kind.getMaxTunnelCount()
+                : kind.getTunnelCount();
     }
 
     private void retireTunnel(OriginTunnel tunnel) {

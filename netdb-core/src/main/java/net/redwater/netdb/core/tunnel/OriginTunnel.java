@@ -33,6 +33,9 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     /** Until the first request, a padded probe has the cell size of a lookup. */
     private static final int INITIAL_PROBE_BYTES = 350;
 
+    /** On a faster tunnel, most repairs end before the slowest 1% of the lookups. See journal/graded-redundancy.md. */
+    private static final double MIN_HIGH_REDUNDANCY_QUANTILE = 0.75;
+
     private final OriginContext context;
     private final TunnelPath path;
     private final OriginCipher cipher;
@@ -45,6 +48,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private final PendingRequests pendingRequests;
     private final long creationMillis;
     private final long expiryMillis;
+    private long minRoundTripMillis;
     private int probeBytes = INITIAL_PROBE_BYTES;
     private int lastSequence;
     private boolean closed;
@@ -54,7 +58,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             TunnelPath path,
             OriginCipher cipher,
             Function<Link.Listener, Link> linkFactory,
-            long buildMillis,
+            long buildStartMillis,
+            long roundTripMillis,
             ManagedPool pool) {
         this.context = context;
         this.path = path;
@@ -65,7 +70,8 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         expiryMillis = creationMillis
                 + pool.getKind().generateLifetimeMillis(context.environment().random());
         link = linkFactory.apply(this);
-        monitor = new TunnelMonitor(context, buildMillis, this);
+        monitor = new TunnelMonitor(context, roundTripMillis, this);
+        minRoundTripMillis = creationMillis - buildStartMillis;
         lastRelayCheck = new LastRelayCheck(context, this, pool);
         pendingRequests = new PendingRequests(context.environment(), this::handleLosses);
     }
@@ -96,6 +102,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     }
 
     @Override
+    public QuantileRange getRoundTripQuantiles() {
+        return pool.getRoundTripQuantiles(this);
+    }
+
+    @Override
     public boolean isWorking() {
         return getHealth().isWorking();
     }
@@ -120,13 +131,13 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
                 pool.recordLateAnswer();
             }
             if (pending != null && frame.fragmentIndex() == 0) {
-                monitor.getRoundTrip()
-                        .addSample(context.getNetRoundTripMillis(pending.sentMillis + frame.delayMillis()));
+                addRoundTripSample(pending.sentMillis + frame.delayMillis());
             }
             monitor.recordAnswer(frame);
             // A frame without an entry belongs to an earlier request, such as a receipt that its response has
             // overtaken.
             monitor.resumeTimeout(pending == null ? FirstHop.NEVER : pending.sentMillis + frame.delayMillis());
+            pool.handleAnswer();
         }
         if (pending != null) {
             switch (frame.type()) {
@@ -190,6 +201,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         return monitor.getHealth();
     }
 
+    /** Returns the shortest round trip so far. Unlike a mean, it excludes retransmissions, host stalls and the queues of a tunnel in use. */
+    long getMinRoundTripMillis() {
+        return minRoundTripMillis;
+    }
+
     boolean isLastRelayDisconnected() {
         return lastRelayCheck.isDisconnected();
     }
@@ -213,6 +229,12 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
         }
     }
 
+    private void addRoundTripSample(long startMillis) {
+        monitor.getRoundTrip().addSample(context.getNetRoundTripMillis(startMillis));
+        // The path delay is an estimate, and the minimum would retain its largest error.
+        minRoundTripMillis = Math.min(minRoundTripMillis, context.getNowMillis() - startMillis);
+    }
+
     private int getNextMessageId() {
         return (lastSequence + 1) & Frame.MAX_MESSAGE_ID;
     }
@@ -221,7 +243,11 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
     private void sendFrame(Frame frame, Cell.Role role) {
         if (lastSequence < Link.MAX_SEQUENCE) {
             lastSequence++;
-            link.sendCell(new Cell(lastSequence, role, cipher.sealFrame(lastSequence, frame)));
+            Cell.Redundancy redundancy =
+                    frame.type() == FrameType.MESSAGE && getRoundTripQuantiles().min() >= MIN_HIGH_REDUNDANCY_QUANTILE
+                            ? Cell.Redundancy.HIGH
+                            : Cell.Redundancy.STANDARD;
+            link.sendCell(new Cell(lastSequence, role, redundancy, cipher.sealFrame(lastSequence, frame)));
         }
     }
 

@@ -14,6 +14,11 @@ public interface Tunnel extends Channel {
         return 0;
     }
 
+    /** Returns how slow this tunnel is within its pool. */
+    default QuantileRange getRoundTripQuantiles() {
+        return QuantileRange.ALL;
+    }
+
     /** Returns false while an answer is overdue, and for a while after a relay's refusal. */
     default boolean isWorking() {
         return true;

@@ -86,6 +86,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
                         path,
                         cipher,
                         listener -> handshake.establishLink(replyRecords, listener),
+                        startMillis,
                         roundTripMillis,
                         pool));
     }

@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ready tunnels of one pool: the order in which to use them, and which of them need a replacement.
  *
- * <p>Requests stay on one tunnel while it works, so that its health is always known. The order never depends on round-trip
- * times, which would favor nearby relays.
+ * <p>Requests stay on one tunnel while it works, so that its health is always known. The order is random, because
+ * round-trip times would favor nearby relays. The one exception is {@link #avoidSlowestTunnel}.
  */
 final class TunnelRanking {
     /** One tunnel cannot ask its own first hop (R11), and one last relay could choose the answers. */
     static final int MIN_WORKING_COUNT = 2;
+
+    /** Avoiding one tunnel of this many raises the probability of any order by a factor of at most 5/4. */
+    static final int TUNNELS_PER_AVOIDED_TUNNEL = 5;
 
     private static final int MIN_OUTAGE_SILENT_COUNT = 2;
 
@@ -42,6 +45,34 @@ final class TunnelRanking {
     void demoteTunnel(OriginTunnel tunnel) {
         if (tunnels.remove(tunnel)) {
             tunnels.add(tunnel);
+        }
+    }
+
+    /**
+     * Moves the slowest responsive tunnel to a random later index if it is the first. That yields a random order, conditioned on an
+     * event with a probability of at least 4/5. No tunnel is closed or built for its round trip, so a relay that delays tunnels
+     * causes no further draw of a path. See journal/slowest-tunnel.md.
+     */
+    void avoidSlowestTunnel() {
+        OriginTunnel first = null;
+        int responsiveCount = 0;
+        for (OriginTunnel tunnel : tunnels) {
+            if (tunnel.getHealth() == TunnelHealth.RESPONSIVE) {
+                responsiveCount++;
+                if (first == null) {
+                    first = tunnel;
+                } else if (tunnel.getMinRoundTripMillis() >= first.getMinRoundTripMillis()) {
+                    return;
+                }
+            }
+        }
+        if (first != null && responsiveCount >= TUNNELS_PER_AVOIDED_TUNNEL) {
+            tunnels.remove(first);
+            OriginTunnel predecessor = tunnels.stream()
+                    .filter(tunnel -> tunnel.getHealth() == TunnelHealth.RESPONSIVE)
+                    .toList()
+                    .get(context.environment().random().nextInt(responsiveCount - 1));
+            tunnels.add(tunnels.indexOf(predecessor) + 1, first);
         }
     }
 
@@ -84,6 +115,24 @@ final class TunnelRanking {
             }
         }
         return offered;
+    }
+
+    /** The avoided tunnel shares the range of the slowest other one. */
+    QuantileRange getRoundTripQuantiles(OriginTunnel tunnel) {
+        int fasterCount = 0;
+        int slowerCount = 0;
+        for (OriginTunnel other : tunnels) {
+            fasterCount += other.getMinRoundTripMillis() < tunnel.getMinRoundTripMillis() ? 1 : 0;
+            slowerCount += other.getMinRoundTripMillis() > tunnel.getMinRoundTripMillis() ? 1 : 0;
+        }
+        if (fasterCount + slowerCount == tunnels.size()) {
+            // The tunnel has left the pool.
+            return QuantileRange.ALL;
+        }
+        double usedCount = tunnels.size() - (tunnels.size() >= TUNNELS_PER_AVOIDED_TUNNEL ? 1 : 0);
+        return new QuantileRange(
+                Math.min(fasterCount, usedCount - 1) / usedCount,
+                Math.min(tunnels.size() - slowerCount, usedCount) / usedCount);
     }
 
     long countTunnels(Predicate<TunnelHealth> condition) {

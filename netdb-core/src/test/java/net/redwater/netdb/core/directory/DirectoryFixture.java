@@ -36,6 +36,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.testing.InMemoryNetwork;
 import net.redwater.netdb.core.testing.ReadyMembership;
 import net.redwater.netdb.core.testing.TestHost;
+import net.redwater.netdb.core.tunnel.QuantileRange;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -161,6 +162,7 @@ final class DirectoryFixture {
         Runnable listener;
         Runnable lastDemandListener;
         int firstTunnelName = 1;
+        QuantileRange tunnelQuantiles = QuantileRange.ALL;
 
         boolean hasSlack = true;
         double pressure;
@@ -265,8 +267,8 @@ final class DirectoryFixture {
         @Override
         public List<Tunnel> getTunnels() {
             return List.of(
-                    new NamedTunnel(firstTunnelName, firstHopKeys, channel, tunnelsRefusing),
-                    new NamedTunnel(2, firstHopKeys, channel, tunnelsRefusing));
+                    new NamedTunnel(firstTunnelName, firstHopKeys, channel, tunnelsRefusing, tunnelQuantiles),
+                    new NamedTunnel(2, firstHopKeys, channel, tunnelsRefusing, tunnelQuantiles));
         }
 
         @Override
@@ -279,11 +281,17 @@ final class DirectoryFixture {
         public void close() {}
     }
 
-    private record NamedTunnel(int name, List<RecordKey> firstHopKeys, Channel channel, AtomicBoolean refusing)
+    private record NamedTunnel(
+            int name, List<RecordKey> firstHopKeys, Channel channel, AtomicBoolean refusing, QuantileRange quantiles)
             implements Tunnel {
         @Override
         public long getRoundTripMillis() {
             return 0;
+        }
+
+        @Override
+        public QuantileRange getRoundTripQuantiles() {
+            return quantiles;
         }
 
         @Override

@@ -224,6 +224,40 @@ class FastHedgingTest {
         assertThat(requestTunnels).endsWith(pool.getTunnels().get(0));
     }
 
+    @Test
+    void withdrawalEndsOnlyTheFirstAttemptAtOnceOnARouterWithoutSlack() {
+        fixture.clientRouter.hasSlack = false;
+        client.lookup(fixture.records.service.address(), result -> {});
+
+        for (int offeredIndex = 1; offeredIndex <= 3; offeredIndex++) {
+            fixture.advanceTime(100);
+            pool.offeredIndex = offeredIndex;
+            pool.addWithheldTunnel();
+        }
+
+        assertThat(requestTunnels)
+                .containsExactlyElementsOf(pool.getAllTunnels().subList(0, 2));
+    }
+
+    @Test
+    void withdrawalEndsNoAttemptUnderCongestion() {
+        fixture.tunnelsRefusing.set(true);
+        deliveryFilter = tunnel -> requestTunnels.size() == 1;
+        Cancellable refusedLookup = client.lookup(fixture.records.service.address(), result -> {});
+        fixture.advanceTime(100);
+        refusedLookup.cancel();
+        requestTunnels.clear();
+        deliveryFilter = tunnel -> false;
+        client.lookup(fixture.records.service.address(), result -> {});
+        fixture.advanceTime(100);
+        assertThat(requestTunnels).hasSize(1);
+
+        pool.offeredIndex = 2;
+        pool.addWithheldTunnel();
+
+        assertThat(requestTunnels).hasSize(1);
+    }
+
     private List<Long> recordAttemptTimes(Predicate<Tunnel> filter) {
         List<Long> attemptTimesMillis = new ArrayList<>();
         long startMillis = fixture.network.getScheduler().getMonotonicMillis();

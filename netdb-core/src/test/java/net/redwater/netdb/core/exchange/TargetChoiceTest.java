@@ -134,11 +134,26 @@ class TargetChoiceTest {
                     .min(order)
                     .orElseThrow();
 
-            int selectedMask = TargetSelection.selectTargets(rules, 0, 0, (1 << costs.length) - 1, costs);
+            int selectedMask = TargetSelection.selectTargets(rules, 0, 0, (1 << costs.length) - 1, costs, 0);
 
             assertThat(TargetSelection.areRulesMet(rules, selectedMask)).isTrue();
             assertThat(order.compare(selectedMask, bestMask)).isZero();
         }
+    }
+
+    @Test
+    void targetOfBothRulesIsPreferredToFasterOnesUnlessItsRoundTripIsUnusual() {
+        // Floodfills 0 and 1 serve both rules, and are the slowest with 160 and 140 ms.
+        List<Request.CompletionRule> rules =
+                List.of(new Request.CompletionRule(0b1100_0011, 1), new Request.CompletionRule(0b0011_1111, 1));
+        Request request = new Request(lookup.targets(), rules, 1, null, false, 3000);
+        network.links.getCapturedDatagrams().clear();
+
+        network.sendRelayed(request);
+
+        assertThat(findQueriedIndexes()).containsExactlyInAnyOrder(0, 1);
+        double[] costs = {900, 140, 120, 100, 80, 60, 40, 20};
+        assertThat(TargetSelection.selectTargets(rules, 1, 0, 0xff, costs, 200)).isEqualTo(0b1010_0010);
     }
 
     private Response sendLookup() {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import static net.redwater.netdb.core.tunnel.TunnelTestNetwork.CLIENT_TUNNEL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import net.redwater.netdb.core.testing.Datagram;
 import net.redwater.netdb.core.tunnel.TunnelTestNetwork.Router;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +44,10 @@ class FloodfillFallbackTest {
         fixture.scheduler.advanceTime(90_000);
         plainRelays.forEach(Router::start);
         fixture.scheduler.advanceTime(10_000);
-        assertThat(pool.getTunnels()).hasSize(4).flatMap(Tunnel::getRelayKeys).noneMatch(fixture.table::contains);
+        assertThat(pool.getTunnels())
+                .hasSize(CLIENT_TUNNEL_COUNT)
+                .flatMap(Tunnel::getRelayKeys)
+                .noneMatch(fixture.table::contains);
         assertThat(TunnelTestNetwork.getFirstHopKeys(fixture.createClientPool()))
                 .isEqualTo(stickyKeys);
     }
@@ -136,7 +141,7 @@ class FloodfillFallbackTest {
 
         for (int rotation = 0; rotation < 3; rotation++) {
             network.scheduler.advanceTime(rotation == 0 ? 5_000 : 7 * 60_000);
-            assertThat(newPool.getTunnels()).hasSize(4);
+            assertThat(newPool.getTunnels()).hasSize(CLIENT_TUNNEL_COUNT);
             assertThat(TunnelTestNetwork.getFirstHopKeys(newPool)).hasSizeGreaterThan(1);
         }
         assertThat(network.getStartedBuildCount()).isLessThan(60);
@@ -179,7 +184,9 @@ class FloodfillFallbackTest {
                         datagram.destination().equals(floodfills.get(0).contact.endpoint()));
     }
 
+    /** A random path works with a probability of 3%, so about a fifth of all draws take longer. */
     @Test
+    @FailureRate(runCount = 40, maxFailureCount = 16, failure = "recovery time")
     void fallbackFindsPathsInASplitThatTheSurveyHasNotFound() {
         Set<Endpoint> reachable = floodfills.stream()
                 .limit(9)
@@ -189,7 +196,7 @@ class FloodfillFallbackTest {
                 datagram.getType() != DatagramType.BUILD_REQUEST || reachable.contains(datagram.destination()));
         plainRelays.forEach(relay -> relay.host.crashProcess());
 
-        assertThat(fixture.measureRecoveryMillis(pool)).isLessThan(8_000);
+        assertThat(fixture.measureRecoveryMillis(pool)).as("recovery time").isLessThan(8_000);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import static net.redwater.netdb.core.tunnel.TunnelTestNetwork.CLIENT_TUNNEL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ class RelayOverloadTest {
         network.network.setFilter(datagram -> types.add(datagram.getType()));
 
         network.scheduler.advanceTime(5_000);
-        assertThat(pool.getTunnels()).hasSize(3).doesNotContain(tunnel);
+        assertThat(pool.getTunnels()).hasSize(CLIENT_TUNNEL_COUNT - 1).doesNotContain(tunnel);
         network.scheduler.advanceTime(6_000);
 
         assertThat(pool.getTunnels()).contains(tunnel);
@@ -115,11 +116,11 @@ class RelayOverloadTest {
     @Test
     void tunnelsThatRefuseEveryRequestAreReplacedOnceFewerThanTwoWork() {
         TunnelPool pool = network.createClientPool();
-        List<Tunnel> congestedTunnels = pool.getTunnels().subList(0, 3);
+        List<Tunnel> congestedTunnels = pool.getTunnels().subList(0, CLIENT_TUNNEL_COUNT - 1);
 
         for (Tunnel tunnel : congestedTunnels) {
             network.scheduler.advanceTime(100);
-            assertThat(network.getStartedBuildCount()).isEqualTo(4);
+            assertThat(network.getStartedBuildCount()).isEqualTo(CLIENT_TUNNEL_COUNT);
             fillUplink(network.getRelay(tunnel, 2));
             tunnel.send(network.createRequest(), response -> {});
             network.awaitResponse(tunnel, network.createRequest());
@@ -146,7 +147,7 @@ class RelayOverloadTest {
             }
         }
 
-        assertThat(network.getStartedBuildCount()).isEqualTo(4);
+        assertThat(network.getStartedBuildCount()).isEqualTo(CLIENT_TUNNEL_COUNT);
         assertThat(network.origin.manager.getStatus().firstHopCount()).isEqualTo(2);
     }
 
@@ -284,7 +285,7 @@ class RelayOverloadTest {
                 .isGreaterThanOrEqualTo(8);
         assertThat(network.countRelayedTunnels()).isEqualTo(relayedTunnelCount);
         network.scheduler.advanceTime(5000);
-        assertThat(pool.getTunnels()).hasSize(4);
+        assertThat(pool.getTunnels()).hasSize(CLIENT_TUNNEL_COUNT);
     }
 
     @Test

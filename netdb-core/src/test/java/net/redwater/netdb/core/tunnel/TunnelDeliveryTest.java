@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
@@ -70,18 +71,32 @@ class TunnelDeliveryTest {
         assertThat(fixture.servedRequests).hasSize(1 + 6 * 21);
     }
 
+    /** A link repeats a datagram only once, so a few are lost. Without that, 11% of the builds and 15% of the requests would be. */
     @Test
     void buildsAndRequestsSurviveLossOnSlowLinks() {
         fixture.network.setDelayMillis(200);
         fixture.network.setLossProbability(0.02);
-        for (int poolIndex = 0; poolIndex < 10; poolIndex++) {
-            for (Tunnel tunnel : fixture.createClientPool().getTunnels()) {
-                assertThat(measureRequestMillis(tunnel)).isLessThan(4_000);
+        int requestCount = 0;
+        int answeredCount = 0;
+        for (int poolIndex = 0; poolIndex < 100; poolIndex++) {
+            TunnelPool pool = fixture.createClientPool();
+            for (Tunnel tunnel : pool.getTunnels()) {
+                responses.clear();
+                Cancellable request = tunnel.send(fixture.createRequest(), responses::add);
+                fixture.scheduler.advanceTime(3_999);
+                request.cancel();
+                requestCount++;
+                answeredCount += responses.stream()
+                                .anyMatch(response -> response.replies().size() == 1)
+                        ? 1
+                        : 0;
             }
+            pool.close();
         }
+        assertThat(answeredCount).isGreaterThan(requestCount * 95 / 100);
         assertThat(fixture.origin.host.getCounterValue("tunnel_builds_completed"))
-                .isEqualTo(fixture.getStartedBuildCount());
-        assertThat(fixture.origin.host.getCounterValue("tunnel_failures")).isZero();
+                .isGreaterThan(fixture.getStartedBuildCount() * 97 / 100);
+        assertThat(fixture.origin.host.getCounterValue("tunnel_failures")).isLessThan(3);
     }
 
     @Test

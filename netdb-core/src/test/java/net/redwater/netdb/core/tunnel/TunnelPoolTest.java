@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import static net.redwater.netdb.core.tunnel.TunnelTestNetwork.CLIENT_TUNNEL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,11 +23,11 @@ class TunnelPoolTest {
     void clientTunnelsShareOnlyTheTwoFirstHops() {
         TunnelPool pool = fixture.createClientPool();
 
-        assertThat(getRelayKeys(pool)).hasSize(2 + 4 * 2);
+        assertThat(getRelayKeys(pool)).hasSize(2 + CLIENT_TUNNEL_COUNT * 2);
         assertThat(TunnelTestNetwork.getFirstHopKeys(pool)).hasSize(2);
         assertThat(pool.getTunnels().get(0).getRelayKeys())
                 .doesNotContainAnyElementsOf(pool.getTunnels().get(1).getRelayKeys());
-        assertThat(fixture.origin.manager.getStatus()).isEqualTo(new TunnelStatus(4, 0, 2));
+        assertThat(fixture.origin.manager.getStatus()).isEqualTo(new TunnelStatus(CLIENT_TUNNEL_COUNT, 0, 2));
     }
 
     @Test
@@ -60,7 +61,7 @@ class TunnelPoolTest {
         fixture.addRelays(RelaySource.SUFFICIENT_SAMPLE_SIZE);
         fixture.scheduler.advanceTime(3_000);
 
-        assertThat(getRelayKeys(pool)).hasSize(10).noneMatch(fixture.table::contains);
+        assertThat(getRelayKeys(pool)).hasSize(2 + CLIENT_TUNNEL_COUNT * 2).noneMatch(fixture.table::contains);
     }
 
     @Test
@@ -93,7 +94,7 @@ class TunnelPoolTest {
         assertThat(fixture.getDatagrams(DatagramType.CELL))
                 .filteredOn(datagram -> datagram.source().equals(fixture.origin.contact.endpoint()))
                 .hasSize(1);
-        assertThat(fixture.getStartedBuildCount()).isEqualTo(4);
+        assertThat(fixture.getStartedBuildCount()).isEqualTo(CLIENT_TUNNEL_COUNT);
         assertThat(pool.getTunnels().indexOf(tunnel)).isPositive();
     }
 
@@ -120,12 +121,12 @@ class TunnelPoolTest {
 
         for (int second = 0; second < durationSeconds; second++) {
             fixture.scheduler.advanceTime(1_000);
-            assertThat(pool.getTunnels()).hasSize(4);
+            assertThat(pool.getTunnels()).hasSize(CLIENT_TUNNEL_COUNT);
         }
 
         assertThat(pool.getTunnels()).doesNotContainAnyElementsOf(initialTunnels);
-        assertThat(fixture.getStartedBuildCount()).isEqualTo(8);
-        assertThat(fixture.countRelayedTunnels()).isEqualTo(12);
+        assertThat(fixture.getStartedBuildCount()).isEqualTo(2 * CLIENT_TUNNEL_COUNT);
+        assertThat(fixture.countRelayedTunnels()).isEqualTo(3 * CLIENT_TUNNEL_COUNT);
         int bytesOnAllLinks = fixture.network.getCapturedDatagrams().stream()
                 .mapToInt(datagram -> datagram.bytes().length + 28)
                 .sum();

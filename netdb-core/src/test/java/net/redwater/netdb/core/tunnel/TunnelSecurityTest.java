@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import static net.redwater.netdb.core.tunnel.TunnelTestNetwork.CLIENT_TUNNEL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -47,10 +48,10 @@ class TunnelSecurityTest {
     @Test
     void buildMessagesHaveTheSameSizeOnEveryLink() {
         assertThat(fixture.getDatagrams(DatagramType.BUILD_REQUEST))
-                .hasSize(12)
+                .hasSize(3 * CLIENT_TUNNEL_COUNT)
                 .allMatch(datagram -> datagram.bytes().length == 349);
         assertThat(fixture.getDatagrams(DatagramType.BUILD_REPLY))
-                .hasSize(12)
+                .hasSize(3 * CLIENT_TUNNEL_COUNT)
                 .allMatch(datagram -> datagram.bytes().length == 157);
     }
 
@@ -98,7 +99,7 @@ class TunnelSecurityTest {
 
         sendBuildRequest(UNUSED_ENDPOINT, List.of(relay, silent));
         assertThat(countBytesToUnusedEndpoint()).isZero();
-        assertThat(fixture.countRelayedTunnels()).isEqualTo(12);
+        assertThat(fixture.countRelayedTunnels()).isEqualTo(3 * CLIENT_TUNNEL_COUNT);
     }
 
     @Property(tries = 10, seed = "1")
@@ -120,7 +121,7 @@ class TunnelSecurityTest {
                 .hasSize(1);
         assertThat(fixture.servedRequests).hasSize(2);
         assertThat(fixture.malformedCount).isPositive();
-        assertThat(fixture.countRelayedTunnels()).isEqualTo(12);
+        assertThat(fixture.countRelayedTunnels()).isEqualTo(3 * CLIENT_TUNNEL_COUNT);
         captured.retainAll(originals);
     }
 

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.tunnel;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -26,12 +27,14 @@ import net.redwater.netdb.core.testing.ReadyMembership;
 import net.redwater.netdb.core.testing.TestHost;
 import net.redwater.netdb.core.testing.VirtualScheduler;
 import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 
 /** An origin, its relays and one floodfill, with real tunnels and exchanges over an in-memory network. */
 final class TunnelTestNetwork implements ReadyMembership {
     static final NetworkParameters PARAMETERS = NetworkParameters.createDefault(7);
+    static final int CLIENT_TUNNEL_COUNT = 5;
 
     /** Sees, and may replace, everything that a router encrypts. */
     UnaryOperator<byte[]> plaintextEditor = UnaryOperator.identity();
@@ -139,9 +142,21 @@ final class TunnelTestNetwork implements ReadyMembership {
     /** Returns a client pool of the origin once it is complete and its links are quiet. */
     TunnelPool createClientPool() {
         TunnelPool pool = origin.manager.createPool(PoolKind.CLIENT);
-        scheduler.runUntil(() -> pool.getTunnels().size() == PoolKind.CLIENT.getTunnelCount(), 10_000);
+        scheduler.runUntil(() -> pool.getTunnels().size() >= PoolKind.CLIENT.getTunnelCount(), 10_000);
+        scheduler.runUntil(() -> pool.getAllTunnels().size() >= CLIENT_TUNNEL_COUNT, 10_000);
         scheduler.advanceTime(1_000);
         return pool;
+    }
+
+    /** Returns a delay of what {@code source} sends that differs for each relay. */
+    long getDistinctDelayMillis(Endpoint source) {
+        return 10L + relaySample.stream().map(Contact::endpoint).toList().indexOf(source);
+    }
+
+    static List<Tunnel> sortByRoundTrip(TunnelPool pool) {
+        return pool.getTunnels().stream()
+                .sorted(Comparator.comparing(Tunnel::getRoundTripMillis))
+                .toList();
     }
 
     static Set<RecordKey> getFirstHopKeys(TunnelPool pool) {

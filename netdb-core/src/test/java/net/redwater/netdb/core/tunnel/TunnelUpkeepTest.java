@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import static net.redwater.netdb.core.tunnel.TunnelTestNetwork.CLIENT_TUNNEL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -48,11 +49,15 @@ class TunnelUpkeepTest {
             sendRequests(240);
 
             long drawProbeCount = fixture.countOriginMessages(DatagramType.CELL) - cellCount - 240;
-            assertThat(drawProbeCount).as("probes with delaySeed %d", delaySeed).isLessThan(35);
+            assertThat(4 * drawProbeCount / CLIENT_TUNNEL_COUNT)
+                    .as("probes per 4 tunnels with delaySeed %d", delaySeed)
+                    .isLessThan(35);
             probeCount += drawProbeCount;
             assertThat(fixture.getStartedBuildCount()).isEqualTo(buildCount);
         }
-        assertThat(probeCount / runCount).as("probes; an idle pool sends 21").isLessThan(28);
+        assertThat(4 * probeCount / CLIENT_TUNNEL_COUNT / runCount)
+                .as("probes per 4 tunnels; an idle pool sends 21")
+                .isLessThan(28);
     }
 
     @Test
@@ -64,7 +69,7 @@ class TunnelUpkeepTest {
 
         sendRequests(400);
 
-        assertThat(fixture.getStartedBuildCount()).isEqualTo(4);
+        assertThat(fixture.getStartedBuildCount()).isEqualTo(CLIENT_TUNNEL_COUNT);
         assertThat(fixture.origin.manager.getStatus().firstHopCount()).isEqualTo(2);
         assertThat(TunnelTestNetwork.getFirstHopKeys(fixture.createClientPool()))
                 .isEqualTo(firstHopKeys);
@@ -76,7 +81,7 @@ class TunnelUpkeepTest {
 
         sendRequests(400);
 
-        assertThat(fixture.getStartedBuildCount()).isEqualTo(4);
+        assertThat(fixture.getStartedBuildCount()).isEqualTo(CLIENT_TUNNEL_COUNT);
         assertThat(fixture.origin.manager.getStatus().firstHopCount()).isEqualTo(2);
     }
 

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.QuantileRange;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 
@@ -55,6 +56,11 @@ public record DecoratedTunnelPool(TunnelPool delegate, Function<Tunnel, Channel>
         @Override
         public long getRoundTripMillis() {
             return delegate.getRoundTripMillis();
+        }
+
+        @Override
+        public QuantileRange getRoundTripQuantiles() {
+            return delegate.getRoundTripQuantiles();
         }
 
         @Override

@@ -138,7 +138,7 @@ class DisconnectedLastRelayTest {
     private DirectoryClient createClient(SimulatedNetwork network, SimulatedRouter router) {
         DirectoryClient client = router.getNode().createClient("reader");
         network.advanceTime(5000);
-        assertThat(getLastRelayKeys()).hasSize(PoolKind.CLIENT.getTunnelCount());
+        assertThat(getLastRelayKeys()).hasSize(PoolKind.CLIENT.getMaxTunnelCount());
         return client;
     }
 

@@ -11,8 +11,13 @@ public final class CellSizes {
     /** Larger cells carry stores, whose responses are small. */
     public static final int MAX_LOOKUP_BODY_BYTES = MAX_LOOKUP_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;
 
+    private static final int MAX_DUPLICATED_DATAGRAM_BYTES = 432;
+
+    /** Holds the request of a lookup, and a response without a record. */
+    static final int MAX_DUPLICATED_BODY_BYTES = MAX_DUPLICATED_DATAGRAM_BYTES - LinkCodec.CELL_OVERHEAD_BYTES;
+
     private static final int[] DATAGRAM_BYTES = {
-        48, 224, 432, MAX_LOOKUP_DATAGRAM_BYTES, 1056, Transport.MAX_DATAGRAM_BYTES
+        48, 224, MAX_DUPLICATED_DATAGRAM_BYTES, MAX_LOOKUP_DATAGRAM_BYTES, 1056, Transport.MAX_DATAGRAM_BYTES
     };
 
     public static final int MIN_BODY_BYTES = roundUpBodyBytes(0);

@@ -38,6 +38,15 @@ public final class Link {
 
     private boolean peerValidated;
 
+    /** The one redundant datagram that a link may spend on a cell before any sign of its loss. */
+    private enum Protection {
+        NONE,
+        /** A loss costs the link's round trip. */
+        ACKNOWLEDGMENT,
+        /** A loss costs almost no time, but the cell's bytes double. */
+        DUPLICATE
+    }
+
     /** Receives the events of a link. */
     public interface Listener {
         /** The listener owns the body of {@code cell} and may modify it. */
@@ -65,22 +74,22 @@ public final class Link {
         return peerValidated;
     }
 
-    /** Sends {@code cell}, or drops it if the peer is not validated (R13). */
-    public void sendCell(Cell cell) {
+    /** Sends {@code cell}, or drops it if the peer is not validated (R13). Returns whether a duplicate will follow. */
+    public boolean sendCell(Cell cell) {
         if (!peerValidated) {
-            return;
+            return false;
         }
-        // Most links carry too few cells to measure their loss rate, so the router's other links count too.
-        boolean monitored = responseTimer != null
-                && cell.role() != Cell.Role.BACKGROUND
-                && !loss.isNegligible()
-                && !table.loss.isNegligible()
-                && table.hasSlack()
-                && table.acquireAcknowledgment();
-        if (monitored && responseTimer != null && cell.role() == Cell.Role.LAST) {
+        Protection protection = acquireProtection(cell);
+        if (protection != Protection.NONE && responseTimer != null && cell.role() == Cell.Role.LAST) {
             responseTimer.recordRequest();
         }
-        sendQueue.sendCell(cell.sequence(), monitored, encodePacket(DatagramType.CELL, monitored, cell));
+        boolean monitored = protection == Protection.ACKNOWLEDGMENT;
+        byte[] datagram = encodePacket(DatagramType.CELL, monitored, cell);
+        sendQueue.sendCell(cell.sequence(), monitored, datagram);
+        if (protection == Protection.DUPLICATE) {
+            table.scheduleDuplicate(id.peer(), datagram);
+        }
+        return protection == Protection.DUPLICATE;
     }
 
     /** Sends a {@code LINK_ACK}, which also refreshes a NAT mapping. */
@@ -90,7 +99,7 @@ public final class Link {
 
     /** Causes {@link Listener#handleStall} at the end nearer to the origin. */
     public void sendStallNotice() {
-        if (window.getHighestSequence() > stallSequence && table.hasSlack() && table.acquireAcknowledgment()) {
+        if (window.getHighestSequence() > stallSequence && table.hasSlack() && table.acquireOptionalDatagram()) {
             stallSequence = window.getHighestSequence();
             sendControl(DatagramType.LINK_ACK, true);
         }
@@ -117,6 +126,28 @@ public final class Link {
         peerValidated = true;
         responseTimer = new ResponseTimer(table, this::reportOverdueResponse);
         scheduleAcknowledgment();
+    }
+
+    private Protection acquireProtection(Cell cell) {
+        Protection protection = selectProtection(cell);
+        // Most links carry too few cells to measure their loss rate, so the router's other links count too.
+        return protection != Protection.NONE
+                        && !loss.isNegligible()
+                        && !table.loss.isNegligible()
+                        && table.hasSlack()
+                        && table.acquireOptionalDatagram()
+                ? protection
+                : Protection.NONE;
+    }
+
+    private Protection selectProtection(Cell cell) {
+        if (cell.role() == Cell.Role.BACKGROUND) {
+            return Protection.NONE;
+        }
+        if (cell.redundancy() == Cell.Redundancy.HIGH && cell.body().length <= CellSizes.MAX_DUPLICATED_BODY_BYTES) {
+            return Protection.DUPLICATE;
+        }
+        return responseTimer != null ? Protection.ACKNOWLEDGMENT : Protection.NONE;
     }
 
     private void handleDatagram(DatagramType type, byte[] datagram) {
@@ -174,7 +205,7 @@ public final class Link {
     }
 
     private void reportMissingCell() {
-        if (!acknowledgmentTimer.isSet() && table.acquireAcknowledgment()) {
+        if (!acknowledgmentTimer.isSet() && table.acquireOptionalDatagram()) {
             scheduleAcknowledgment();
         }
     }

@@ -21,6 +21,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 final class LinkCodec {
     private static final int TAG_BYTES = 8;
     private static final int FLAG_BIT = 0x80;
+    private static final int HIGH_REDUNDANCY_BIT = 0x40;
     private static final Cell.Role[] ROLES = Cell.Role.values();
 
     private static final int HEADER_BYTES = LinkId.PREFIX_BYTES + Long.BYTES + 3;
@@ -50,7 +51,7 @@ final class LinkCodec {
 
     byte[] encode(LinkPacket packet) {
         Cell cell = packet.cell();
-        long flags = (packet.flag() ? FLAG_BIT : 0) | (cell == null ? 0 : cell.role().code);
+        long flags = (packet.flag() ? FLAG_BIT : 0) | (cell == null ? 0 : encodeFlags(cell));
         long header = ((long) packet.acknowledgment().sequence() << 40)
                 | (flags << 32)
                 | Integer.toUnsignedLong(packet.acknowledgment().bitmap());
@@ -68,7 +69,7 @@ final class LinkCodec {
         ByteReader reader = new ByteReader(datagram).skip(LinkId.PREFIX_BYTES);
         long header = reader.readLong() ^ receiveKeys.acknowledgmentMask();
         int flags = (int) (header >>> 32) & 0xff;
-        int roleCode = flags & ~FLAG_BIT;
+        int roleCode = flags & ~FLAG_BIT & ~HIGH_REDUNDANCY_BIT;
         boolean hasCell = type == DatagramType.CELL;
         int sequence = hasCell ? readU24(reader) ^ receiveKeys.sequenceMask() : 0;
         byte[] body = readTaggedBody(crypto, receiveKeys.tagKey(), datagram, reader.getPosition());
@@ -78,11 +79,13 @@ final class LinkCodec {
         if (roleCode >= ROLES.length) {
             throw new MalformedMessageException("cell role is " + roleCode + ", expected less than " + ROLES.length);
         }
+        Cell.Redundancy redundancy =
+                (flags & HIGH_REDUNDANCY_BIT) == 0 ? Cell.Redundancy.STANDARD : Cell.Redundancy.HIGH;
         return new LinkPacket(
                 type,
                 new Acknowledgment((int) (header >>> 40), (int) header),
                 (flags & FLAG_BIT) != 0,
-                hasCell ? new Cell(sequence, ROLES[roleCode], body) : null);
+                hasCell ? new Cell(sequence, ROLES[roleCode], redundancy, body) : null);
     }
 
     /** Returns {@code header}, {@code body} and their truncated HMAC. */
@@ -104,6 +107,10 @@ final class LinkCodec {
             throw new MalformedMessageException("the tag of a link datagram is not authentic");
         }
         return body;
+    }
+
+    private static int encodeFlags(Cell cell) {
+        return cell.role().code | (cell.redundancy() == Cell.Redundancy.HIGH ? HIGH_REDUNDANCY_BIT : 0);
     }
 
     private static int readU24(ByteReader reader) {

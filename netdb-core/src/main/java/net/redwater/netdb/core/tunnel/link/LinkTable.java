@@ -8,6 +8,8 @@ import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.runtime.Span;
+import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -16,11 +18,15 @@ import net.redwater.netdb.core.wire.Endpoint;
 public final class LinkTable {
     private static final int MAX_BUFFERED_CELLS = 4096;
 
+    /** Consecutive datagrams tend to be lost together. */
+    private static final long DUPLICATE_DELAY_MILLIS = 10;
+
     final Environment environment;
 
     final LossEstimator loss = new LossEstimator();
     final LoadControl loadControl;
     private final Counter retransmissionCounter;
+    private final Counter duplicateCounter;
     private final Map<LinkId, Receiver> receivers = new HashMap<>();
     private final Set<RetransmissionQueue.Entry> bufferedCells = new LinkedHashSet<>();
 
@@ -35,6 +41,8 @@ public final class LinkTable {
         this.loadControl = loadControl;
         retransmissionCounter =
                 environment.metrics().getCounter("tunnel_retransmissions", "Cells retransmitted on tunnel links.");
+        duplicateCounter =
+                environment.metrics().getCounter("tunnel_duplicates", "Cells of slow tunnels that were sent twice.");
     }
 
     /** Passes {@code datagram} to its link, and returns false if there is no such link. */
@@ -67,8 +75,19 @@ public final class LinkTable {
         return loadControl.mayStart(Priority.OPTIONAL);
     }
 
-    /** Pays for one acknowledgment or notice. */
-    boolean acquireAcknowledgment() {
+    void scheduleDuplicate(Endpoint peer, byte[] datagram) {
+        Span span = environment.tracer().openSpan();
+        environment
+                .scheduler()
+                .schedule(
+                        DUPLICATE_DELAY_MILLIS,
+                        () -> span.resume(
+                                Wait.CELL_REPAIR, () -> environment.transport().send(peer, datagram)));
+        duplicateCounter.increment();
+    }
+
+    /** Pays for one acknowledgment, duplicate or notice. */
+    boolean acquireOptionalDatagram() {
         return loadControl.getRedundancyBudget().tryAcquireFromSlack(1);
     }
 

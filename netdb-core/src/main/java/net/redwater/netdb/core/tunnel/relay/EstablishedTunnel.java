@@ -72,7 +72,9 @@ abstract class EstablishedTunnel implements RelayedTunnel, Link.Listener {
     final void sendCell(Link link, Cell cell) {
         int datagramBytes = CellSizes.getDatagramBytes(cell.body().length);
         flow.chargeDatagram(datagramBytes);
-        link.sendCell(cell);
+        if (link.sendCell(cell)) {
+            flow.chargeDatagram(datagramBytes);
+        }
         if (link == inboundLink && cell.body().length > CellSizes.MIN_BODY_BYTES) {
             flow.releaseResponse(datagramBytes);
         }

@@ -53,7 +53,7 @@ final class ForwardingTunnel extends EstablishedTunnel {
                 0, Math.min(MAX_OWED_CELL_COUNT, owedCellCount + (!forward ? -1 : refused ? 1 : CELLS_PER_MESSAGE)));
         byte[] nextBody = refused ? Arrays.copyOf(body, CellSizes.MIN_BODY_BYTES) : body;
         cipher.applyLayer(forward, cell.sequence(), nextBody);
-        sendCell(forward ? outboundLink : inboundLink, new Cell(cell.sequence(), cell.role(), nextBody));
+        sendCell(forward ? outboundLink : inboundLink, cell.withBody(nextBody));
     }
 
     @Override

@@ -16,6 +16,10 @@ final class TerminatingTunnel extends EstablishedTunnel {
     private final long tunnelNumber;
     private @Nullable Cancellable receiptTimer;
     private int lastSequence;
+
+    /** That of the latest request. */
+    private Cell.Redundancy redundancy = Cell.Redundancy.STANDARD;
+
     private boolean closed;
 
     /** {@code tunnelNumber} is unique within this router. */
@@ -46,6 +50,7 @@ final class TerminatingTunnel extends EstablishedTunnel {
         } else if (frame.type() == FrameType.UNSUPPORTED) {
             sendFrame(Frame.createUnsupported(frame.messageId()));
         } else if (frame.type() == FrameType.MESSAGE) {
+            redundancy = cell.redundancy();
             byte[] request = service.getReassembler().addFragment(tunnelNumber, frame);
             if (request != null && service.admitRequest(flow, request)) {
                 executeRequest(frame.messageId(), frame.delayMillis(), request);
@@ -85,7 +90,10 @@ final class TerminatingTunnel extends EstablishedTunnel {
         boolean dropped = isEcho ? flow.isExhausted() : flow.isOverdrawn();
         if (!closed && lastSequence < Link.MAX_SEQUENCE && !dropped) {
             lastSequence++;
-            sendCell(inboundLink, new Cell(lastSequence, frame.getRole(), cipher.sealFrame(lastSequence, frame)));
+            Cell.Redundancy cellRedundancy = frame.type() == FrameType.MESSAGE ? redundancy : Cell.Redundancy.STANDARD;
+            sendCell(
+                    inboundLink,
+                    new Cell(lastSequence, frame.getRole(), cellRedundancy, cipher.sealFrame(lastSequence, frame)));
         }
     }
 }

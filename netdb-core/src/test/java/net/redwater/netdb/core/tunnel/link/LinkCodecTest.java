@@ -27,6 +27,7 @@ class LinkCodecTest {
             @ForAll int bitmap,
             @ForAll boolean flag,
             @ForAll Cell.Role role,
+            @ForAll Cell.Redundancy redundancy,
             @ForAll @IntRange(max = Link.MAX_SEQUENCE) int sequence,
             @ForAll byte[] content) {
         byte[] body = Arrays.copyOf(content, CellSizes.roundUpBodyBytes(content.length));
@@ -34,7 +35,7 @@ class LinkCodecTest {
                 DatagramType.CELL,
                 new Acknowledgment(acknowledgedSequence, bitmap),
                 flag,
-                new Cell(sequence, role, body));
+                new Cell(sequence, role, redundancy, body));
 
         byte[] datagram = sender.encode(packet);
 
@@ -68,7 +69,10 @@ class LinkCodecTest {
     @Test
     void authenticCellOfAnotherSizeIsMalformed() {
         byte[] datagram = sender.encode(new LinkPacket(
-                DatagramType.CELL, new Acknowledgment(0, 0), false, new Cell(1, Cell.Role.LAST, new byte[100])));
+                DatagramType.CELL,
+                new Acknowledgment(0, 0),
+                false,
+                new Cell(1, Cell.Role.LAST, Cell.Redundancy.STANDARD, new byte[100])));
 
         assertThatThrownBy(() -> receiver.decode(DatagramType.CELL, datagram)).hasMessageContaining("100 bytes");
     }
