@@ -18,6 +18,7 @@ final class BugTriggers {
     private static final long OBSOLETE_TABLE_MILLIS = 120_000;
     private static final long MAX_POLL_INTERVAL_MILLIS = 25_000;
     private static final long CONVERGENCE_MILLIS = 60_000;
+    private static final long CLOCK_RECOVERY_MILLIS = 30_000;
 
     private final ObservedRun run;
     private final Violation violation;
@@ -97,6 +98,18 @@ final class BugTriggers {
                                                 && millis < fault.interval().untilMillis())
                                         .count()
                         > run.getPlan().getInitialTable().size());
+    }
+
+    /** A publish begins just after the end of a backward clock step that its router shared with most floodfills. */
+    boolean followsSharedBackwardStep() {
+        IntPredicate hasSteppedBack = routerIndex -> hasFault(
+                routerIndex,
+                fault ->
+                        fault.clockStepMillis() < 0 && isWithin(fault.interval().untilMillis(), CLOCK_RECOVERY_MILLIS));
+        return violation.kind() == FindingKind.PUBLISH_AVAILABILITY
+                && isFailedCall(publish -> hasSteppedBack.test(publish.routerIndex()))
+                && 2 * streamFloodfills().filter(hasSteppedBack).count()
+                        >= streamFloodfills().count();
     }
 
     /** Returns whether the violation is a timely call without an answer that matches {@code filter}. */

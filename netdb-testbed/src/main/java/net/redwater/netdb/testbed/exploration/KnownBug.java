@@ -15,7 +15,8 @@ public enum KnownBug {
     SAVE_BEFORE_PROOF("460", FaultPattern.ROLLBACK, 0.003, BugTriggers::followsSaveBeforeProof),
     LISTING_BY_ONE_SIDE("461", FaultPattern.GROWTH_DURING_PARTITION, 0.006, BugTriggers::followsListingByOneSide),
     RETURN_AFTER_REMOVAL("463", FaultPattern.REMOVED_REPLICAS, 0.0033, BugTriggers::followsReturnAfterRemoval),
-    ERASED_FOUNDERS("510", FaultPattern.ERASED_FOUNDERS, 0.002, BugTriggers::overlapsErasureOfFounders);
+    ERASED_FOUNDERS("510", FaultPattern.ERASED_FOUNDERS, 0.002, BugTriggers::overlapsErasureOfFounders),
+    SHARED_BACKWARD_STEP("520", FaultPattern.MAJORITY_CLOCK_STEP, 0.01, BugTriggers::followsSharedBackwardStep);
 
     /** The probability that a bug whose rate is unchanged exceeds its limit. */
     private static final double FALSE_ALARM_PROBABILITY = 0.005;

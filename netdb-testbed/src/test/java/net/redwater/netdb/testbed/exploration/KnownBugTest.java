@@ -116,6 +116,17 @@ class KnownBugTest {
     }
 
     @Test
+    void sharedBackwardStepExplainsPublishesOnlyJustAfterItsEnd() {
+        createPlan("{at = '50s', kind = 'clock_step', role = 'any', percent = 100, backward = '2h', duration = '30s'}");
+        FindingKind kind = FindingKind.PUBLISH_AVAILABILITY;
+
+        assertThat(recognize(FaultPattern.MAJORITY_CLOCK_STEP, createCall(kind, 89, Outcome.UNAVAILABLE)))
+                .contains(KnownBug.SHARED_BACKWARD_STEP);
+        assertThat(recognize(FaultPattern.MAJORITY_CLOCK_STEP, createCall(kind, 115, Outcome.UNAVAILABLE)))
+                .isEmpty();
+    }
+
+    @Test
     void unrecognizedFailureAndExcessiveRateAreUnexpected() {
         long[] seeds = LongStream.rangeClosed(1, 1536).toArray();
 
