@@ -41,8 +41,12 @@ A stale or false answer, a lost record, a leak, a late call or an exception is n
 | 461 | A publish is `HELD_BY_SENIORS` within 60 s of a partition, and its router lists a volunteer that a floodfill lacks | `growth_during_partition` | 3 of about 540 | 1 of each 16 |
 | 463 | The reader lists 5 of the closest that are back from over 120 s, and were removed in the last 25 s | `removed_replicas` | 1 of about 300 | 2 of 96 |
 | 510 | A lookup begins while most floodfills are down to be erased | `erased_founders` | 1 of about 540 | 1 of 16 |
+| 520 | A publish begins within 30 s after its router and half of the floodfills have undone a backward step | `majority_clock_step` | Absent: it needs the hosting code. Set to 1%. | 3 of 40 |
 
 The limit is the count that the rate exceeds with a probability of 0.5%. The first rate was measured again. The others come from the 6,500 fresh seeds that [the guarantees](../docs/guarantees.md#failed-calls) reported on `e02cbef9`, and for 463 also from the suite.
 
 With the former shared generator, seeds 1489, 20002441, 22000220, 22000415, 22001081 and 22001786 fail as on `e02cbef9`, and are recognized as 463, 460, 257, 510, 257 and 257. So seed 1489 is bug 463.
 The three seeds of bug 461 now pass, so its trigger has been tested only on a constructed history.
+
+With the streams and the hosting code, the suite's 144 high seeds and about its first 1,000 had one failure: seed 588, which is bug 520. Its cause is not traced. A window of 15 s was too short: one salt failed a publish 18 s after the step.
+Of 60 fresh seeds of that pattern, one failed two publishes after such a step, and one exceeded the limit on membership queries. A rare failure without a listed trigger still fails the suite, as it should.

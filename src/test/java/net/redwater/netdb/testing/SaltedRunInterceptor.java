@@ -21,6 +21,13 @@ abstract class SaltedRunInterceptor implements InvocationInterceptor {
     /** Keeps the repetitions under nearby values of the property distinct. */
     private static final long SALT_STRIDE = 1_000_000;
 
+    /** Tests may run concurrently, so a repetition changes only its own thread's salt. */
+    private static final ThreadLocal<Long> SALT_OFFSET = ThreadLocal.withInitial(() -> 0L);
+
+    static {
+        SeededRandom.setSaltOffset(SALT_OFFSET::get);
+    }
+
     /** The runs of one test. Index 0 is JUnit's own invocation, and must be executed exactly once. */
     @FunctionalInterface
     interface Run {
@@ -63,12 +70,15 @@ abstract class SaltedRunInterceptor implements InvocationInterceptor {
     }
 
     private static void repeatTest(ReflectiveInvocationContext<Method> method, ExtensionContext context, int runIndex) {
-        long salt = SeededRandom.readSalt() + runIndex * SALT_STRIDE;
+        SALT_OFFSET.set(runIndex * SALT_STRIDE);
+        long salt = SeededRandom.readSalt();
         try {
-            SeededRandom.runWithSalt(salt, () -> invokeOnNewInstance(method, context));
+            invokeOnNewInstance(method, context);
         } catch (AssertionError | RuntimeException failure) {
             failure.addSuppressed(new AssertionError("in the run with -D" + SeededRandom.SALT_PROPERTY + "=" + salt));
             throw failure;
+        } finally {
+            SALT_OFFSET.remove();
         }
     }
 

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.runtime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,7 +14,7 @@ public final class SeededRandom implements RandomGenerator {
     /** The system property whose integer value changes every draw of every instance. The default is 0. */
     public static final String SALT_PROPERTY = "netdb.test.random_salt";
 
-    private static final ThreadLocal<Long> THREAD_SALT = new ThreadLocal<>();
+    private static volatile LongSupplier saltOffset = () -> 0;
 
     private final long seed;
     private final SplittableRandom generator;
@@ -29,24 +30,15 @@ public final class SeededRandom implements RandomGenerator {
         return create(seed, readSalt());
     }
 
-    /** Runs {@code task} with {@code salt} in place of the property's value, on this thread only. */
-    public static void runWithSalt(long salt, Runnable task) {
-        THREAD_SALT.set(salt);
-        try {
-            task.run();
-        } finally {
-            THREAD_SALT.remove();
-        }
+    /** Lets a test framework add to the property's value, so that it can repeat a test with other draws. */
+    public static void setSaltOffset(LongSupplier offset) {
+        saltOffset = offset;
     }
 
     public static long readSalt() {
-        Long threadSalt = THREAD_SALT.get();
-        if (threadSalt != null) {
-            return threadSalt;
-        }
         String salt = System.getProperty(SALT_PROPERTY, "0");
         try {
-            return Long.parseLong(salt);
+            return Long.parseLong(salt) + saltOffset.getAsLong();
         } catch (NumberFormatException exception) {
             throw new IllegalArgumentException(SALT_PROPERTY + "=" + salt + " must be an integer", exception);
         }
