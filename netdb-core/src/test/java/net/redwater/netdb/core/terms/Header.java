@@ -1,0 +1,52 @@
+package net.redwater.netdb.core.terms;
+
+/**
+ * A signed claim or record.
+ *
+ * @param readers of a withdrawal, the restriction that it carries
+ */
+record Header(Rank rank, boolean isMasterKey, int date, int readers, Origin origin, long fingerprint) {
+    /**
+     * The history of a header, which only the properties read. A set of calls has one bit for each.
+     *
+     * @param earlierCalls the calls that had ended when {@code call} began
+     * @param callsBeforePlaintext the calls that had ended when the application gave this record's plaintext
+     * @param wideningCall the call whose permission to widen the signer has used, or 0
+     */
+    record Origin(Operation operation, long call, long earlierCalls, long callsBeforePlaintext, long wideningCall) {}
+
+    /** Stands for no record. It restricts no one, and every record is newer. */
+    static final Header NONE =
+            create(Rank.NONE, true, -100, Operation.EVERYONE, new Origin(Operation.RENEW, 0, 0, 0, 0));
+
+    static Header create(Rank rank, boolean isMasterKey, int date, int readers, Origin origin) {
+        // Operations that differ only in their readers have the same effect once they are signed.
+        int kind = origin.operation.isWithdrawal() ? 1 : origin.operation == Operation.TAKE_OVER ? 2 : 0;
+        long fingerprint = Fingerprints.combine(
+                rank.computeFingerprint(),
+                date,
+                readers << 3 | kind << 1 | (isMasterKey ? 1 : 0),
+                origin.call,
+                origin.earlierCalls,
+                origin.callsBeforePlaintext,
+                origin.wideningCall);
+        return new Header(rank, isMasterKey, date, readers, origin, fingerprint);
+    }
+
+    boolean isClaim() {
+        return rank.sequence() == 0;
+    }
+
+    boolean isSame(Header other) {
+        return fingerprint == other.fingerprint;
+    }
+
+    boolean isLive(int now) {
+        return now < date + Scenario.LIFETIME;
+    }
+
+    @Override
+    public String toString() {
+        return isClaim() ? "claim " + rank : "record " + rank + " of tick " + date + " for readers " + readers;
+    }
+}

@@ -1,0 +1,94 @@
+package net.redwater.netdb.core.terms;
+
+/** One host's state. A step changes only its own copy. */
+final class Host {
+    enum Phase {
+        IDLE,
+        /** The holder's lookup before it signs new plaintext. */
+        RENEWAL_LOOKUP,
+        /** The lookup before the claim of a new generation. */
+        GENERATION_LOOKUP,
+        CLAIM,
+        STORE
+    }
+
+    static final int NO_LEASE = -100;
+    static final int UNSETTLED = -1;
+
+    /** The list of its registration. */
+    int readers;
+
+    /** The newest record that it has signed or was shown. While it has a lease, that is its own. */
+    Header newest = Header.NONE;
+
+    int leaseStart = NO_LEASE;
+
+    /** The readers of the term's last wide save, if it has signed for no others since. */
+    int settledReaders = UNSETTLED;
+
+    /** The widening call that has not been saved, and the newest record at its end. */
+    long wideningCall;
+
+    Header pinned = Header.NONE;
+    int callCount;
+
+    Phase phase = Phase.IDLE;
+    Operation operation = Operation.RENEW;
+    long earlierCalls;
+
+    /** The claim or the record that is being stored. */
+    Header pending = Header.NONE;
+
+    int replyMask;
+    ModelState.TablePhase firstTablePhase = ModelState.TablePhase.PREVIOUS;
+
+    Host copy() {
+        Host copy = new Host();
+        copy.readers = readers;
+        copy.newest = newest;
+        copy.leaseStart = leaseStart;
+        copy.settledReaders = settledReaders;
+        copy.wideningCall = wideningCall;
+        copy.pinned = pinned;
+        copy.callCount = callCount;
+        copy.phase = phase;
+        copy.operation = operation;
+        copy.earlierCalls = earlierCalls;
+        copy.pending = pending;
+        copy.replyMask = replyMask;
+        copy.firstTablePhase = firstTablePhase;
+        return copy;
+    }
+
+    void startPhase(Phase newPhase, Header header, ModelState.TablePhase tablePhase) {
+        phase = newPhase;
+        pending = header;
+        replyMask = 0;
+        firstTablePhase = tablePhase;
+    }
+
+    void endTerm() {
+        leaseStart = NO_LEASE;
+        settledReaders = UNSETTLED;
+    }
+
+    /** Omits {@link #replyMask}, which counts with the replicas, and what a host without further calls cannot use. */
+    @SuppressWarnings("EnumOrdinal") // Fingerprints are not stored.
+    long computeFingerprint(boolean canCallAgain) {
+        if (phase == Phase.IDLE && !canCallAgain) {
+            return callCount;
+        }
+        return Fingerprints.combine(
+                newest.fingerprint(),
+                pinned.fingerprint(),
+                pending.fingerprint(),
+                wideningCall,
+                earlierCalls,
+                leaseStart * 256L + settledReaders,
+                readers << 24
+                        | callCount << 16
+                        | phase.ordinal() << 12
+                        | operation.ordinal() << 4
+                        | firstTablePhase.ordinal());
+    }
+}

@@ -1,0 +1,337 @@
+package net.redwater.netdb.core.terms;
+
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.terms.Header.Origin;
+import net.redwater.netdb.core.terms.Host.Phase;
+import net.redwater.netdb.core.terms.ModelState.TablePhase;
+import net.redwater.netdb.core.terms.Scenario.Feature;
+import net.redwater.netdb.core.terms.Scenario.HostSetup;
+
+/** A host's call: an optional lookup, a claim unless it holds the term, and a store. Each phase ends at its quorum. */
+final class HostModel {
+    /** The bits that each host has in a set of calls. Bit 0 is the call of the initial record. */
+    static final int CALL_BITS_PER_HOST = 15;
+
+    /** That of the initial record, so that a host which knows nothing can claim a lower term. */
+    static final int MAX_NONCE = 64;
+
+    private final Scenario scenario;
+    private final Set<Rule> rules;
+    private final ReplicaModel replicaModel;
+
+    HostModel(Scenario scenario, Set<Rule> rules, ReplicaModel replicaModel) {
+        this.scenario = scenario;
+        this.rules = rules;
+        this.replicaModel = replicaModel;
+    }
+
+    boolean holdsTerm(Host host, int now) {
+        return host.leaseStart != Host.NO_LEASE
+                && (TermRules.isLeaseValid(host.leaseStart, now, Scenario.LIFETIME)
+                        || !rules.contains(Rule.LAPSE_ENDS_THE_TERM));
+    }
+
+    /** Later claims get lower nonces, so a claim can be below an earlier one with the same number. A higher number is above it. */
+    long chooseNonce(ModelState state, int hostIndex) {
+        return rules.contains(Rule.TERM_HAS_A_RANDOM_NONCE) ? MAX_NONCE - 1 - state.callCount : hostIndex;
+    }
+
+    void beginCall(ModelState state, int hostIndex, Operation operation) {
+        Host host = state.editHost(hostIndex);
+        state.callCount++;
+        host.callCount++;
+        host.operation = operation;
+        host.earlierCalls = state.endedCalls;
+        host.readers = operation.computeReaders(host.readers);
+        if (operation != Operation.RETRY) {
+            host.wideningCall = operation.isWidening() ? getCall(host, hostIndex) : 0;
+            host.pinned = Header.NONE;
+        }
+    }
+
+    /** Continues a call of the term's holder (T5, T6). */
+    void continueTerm(ModelState state, int hostIndex, boolean hasNewPlaintext) {
+        Host host = state.hosts[hostIndex];
+        boolean isUnchanged =
+                !hasNewPlaintext && !host.newest.origin().operation().isWithdrawal();
+        if (!host.operation.isWithdrawal()
+                && rules.contains(Rule.NEW_PRIVATE_PLAINTEXT_NEEDS_A_LOOKUP)
+                && TermRules.needsLookup(host.readers, host.newest.readers(), isUnchanged)) {
+            host.startPhase(Phase.RENEWAL_LOOKUP, Header.NONE, state.tablePhase);
+        } else {
+            long callsBeforePlaintext = isUnchanged ? host.newest.origin().callsBeforePlaintext() : host.earlierCalls;
+            // Plaintext that was sent in a public record cannot be disclosed again.
+            boolean wasPublic = isUnchanged && host.newest.readers() == Operation.EVERYONE;
+            signRecord(state, hostIndex, host.newest.rank(), wasPublic ? 0 : callsBeforePlaintext);
+        }
+    }
+
+    /** Continues a call with a claim of {@code term}, or with the lookup before it. */
+    void beginClaim(ModelState state, int hostIndex, Rank term) {
+        Host host = state.hosts[hostIndex];
+        host.endTerm();
+        Header claim = Header.create(
+                term,
+                scenario.hosts.get(hostIndex).hasMasterKey(),
+                state.now,
+                0,
+                new Origin(host.operation.isTheft() ? host.operation : Operation.RENEW, 0, 0, 0, 0));
+        host.startPhase(Phase.GENERATION_LOOKUP, claim, state.tablePhase);
+        if (host.operation.isTheft()
+                || !TermRules.raisesGeneration(term, host.newest.rank())
+                || !rules.contains(Rule.NEW_GENERATION_NEEDS_A_LOOKUP)) {
+            sendClaim(state, host);
+        }
+    }
+
+    private void sendClaim(ModelState state, Host host) {
+        Header newest = Header.NONE;
+        for (Header header : state.headers) {
+            newest = !header.isClaim() && replicaModel.isNewer(header, newest) ? header : newest;
+        }
+        // One replica suffices to make the claim a retirement, so it counts from its signature.
+        state.hasRejectedCallRetiredKey |= state.isSaved(newest)
+                && newest.isLive(state.now)
+                && (host.earlierCalls & newest.origin().call()) != 0
+                && !newest.isMasterKey()
+                && TermRules.isRetired(newest.rank().generation(), host.pending.rank())
+                && host.wideningCall == 0
+                && !host.operation.isTheft()
+                && !host.operation.isWithdrawal()
+                && !TermRules.keepsRestriction(host.readers, newest.readers());
+        state.addHeader(host.pending);
+        host.startPhase(Phase.CLAIM, host.pending, state.tablePhase);
+    }
+
+    void beginTheft(ModelState state, int hostIndex) {
+        Host host = state.hosts[hostIndex];
+        Rank term = new Rank(scenario.hosts.get(hostIndex).generation(), Scenario.MAX_TERM_NUMBER, host.callCount, 0);
+        if (host.operation == Operation.STEAL_TERM) {
+            beginClaim(state, hostIndex, term);
+            return;
+        }
+        long call = getCall(host, hostIndex);
+        Origin origin = new Origin(host.operation, call, host.earlierCalls, 0, call);
+        sendRecord(state, host, Header.create(term.withSequence(1), false, state.now, host.readers, origin));
+    }
+
+    /** Returns the replicas whose reply the current phase still lacks, and would count. */
+    int getRespondingMask(ModelState state, Host host) {
+        int memberMask = 0;
+        for (Quorums quorums : listQuorums(state, host)) {
+            memberMask |= quorums.memberMask();
+        }
+        int mask = 0;
+        for (int index = 0; index < state.replicas.length; index++) {
+            if (((memberMask & ~host.replyMask) >>> index & 1) != 0) {
+                Replica replica = state.replicas[index];
+                boolean counts = isLookup(host) ? replica.isReady() : replicaModel.acknowledges(replica, host.pending);
+                mask |= counts || replicaModel.isLiar(index) ? 1 << index : 0;
+            }
+        }
+        return mask;
+    }
+
+    /** A liar stores nothing and shows nothing here. {@link #learnRecord} lets it show any signed record. */
+    void handleReply(ModelState state, int hostIndex, int replicaIndex) {
+        Host host = state.editHost(hostIndex);
+        host.replyMask |= 1 << replicaIndex;
+        if (!replicaModel.isLiar(replicaIndex)) {
+            Replica replica = state.replicas[replicaIndex];
+            if (isLookup(host) || (host.phase == Phase.CLAIM && rules.contains(Rule.GRANT_SHOWS_THE_RECORD))) {
+                learnRecord(host, replica.record());
+            }
+            if (!isLookup(host)) {
+                state.replicas[replicaIndex] = replicaModel.storeHeader(replica, host.pending, state.now);
+            }
+        }
+        if (hasQuorum(state, host)) {
+            completePhase(state, hostIndex);
+        }
+    }
+
+    void learnRecord(Host host, Header record) {
+        if (replicaModel.isNewer(record, host.newest)) {
+            host.newest = record;
+            host.endTerm();
+        }
+    }
+
+    void endCall(ModelState state, int hostIndex) {
+        Host host = state.hosts[hostIndex];
+        state.endedCalls |= getCall(host, hostIndex);
+        if (host.operation.isWidening() && host.wideningCall != 0) {
+            host.pinned = host.newest;
+        }
+        host.startPhase(Phase.IDLE, Header.NONE, TablePhase.PREVIOUS);
+        host.operation = Operation.RENEW;
+        host.earlierCalls = 0;
+    }
+
+    /** Restarts a host with an empty disk, or with that of tick 0. */
+    void restoreHost(ModelState state, int hostIndex, Host backup) {
+        Host host = backup.copy();
+        host.callCount = state.hosts[hostIndex].callCount;
+        if (rules.contains(Rule.TERM_IS_NOT_STORED)) {
+            host.endTerm();
+        }
+        state.hosts[hostIndex] = host;
+        state.hasRestoredHost = true;
+    }
+
+    private static boolean isLookup(Host host) {
+        return host.phase == Phase.RENEWAL_LOOKUP || host.phase == Phase.GENERATION_LOOKUP;
+    }
+
+    private List<Quorums> listQuorums(ModelState state, Host host) {
+        if (isLookup(host)) {
+            TablePhase phase = state.tablePhase == TablePhase.NEXT ? TablePhase.NEXT : TablePhase.PREVIOUS;
+            return replicaModel.listQuorums(state.now, state.now, phase, phase);
+        }
+        return replicaModel.listQuorums(host.pending, host.firstTablePhase, state.tablePhase);
+    }
+
+    private boolean hasQuorum(ModelState state, Host host) {
+        if (host.phase == Phase.CLAIM && !rules.contains(Rule.CLAIM_NEEDS_A_SAVE)) {
+            return true;
+        }
+        for (Quorums quorums : listQuorums(state, host)) {
+            boolean isMet = isLookup(host)
+                    ? replicaModel.getReadQuorum(quorums).test(host.replyMask)
+                            || (host.phase == Phase.GENERATION_LOOKUP && isRepairLookup(host, quorums))
+                    : replicaModel.getSaveQuorum(quorums).test(host.replyMask)
+                            && (!needsWideSave(host) || quorums.wideSave().test(host.replyMask));
+            if (!isMet) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The lookup before a new generation needs only the readers, which a repair read shows (T11). */
+    private boolean isRepairLookup(Host host, Quorums quorums) {
+        return scenario.has(Feature.REPAIR) && quorums.repairRead().test(host.replyMask);
+    }
+
+    private boolean needsWideSave(Host host) {
+        if (!scenario.has(Feature.REPAIR) || host.operation.isTheft()) {
+            return false;
+        }
+        return host.phase == Phase.CLAIM
+                ? rules.contains(Rule.NEW_GENERATION_NEEDS_A_WIDE_SAVE)
+                        && TermRules.raisesGeneration(host.pending.rank(), host.newest.rank())
+                : TermRules.needsWideSave(host.pending.readers(), host.settledReaders);
+    }
+
+    private void completePhase(ModelState state, int hostIndex) {
+        Host host = state.hosts[hostIndex];
+        switch (host.phase) {
+            case RENEWAL_LOOKUP -> {
+                if (holdsTerm(host, state.now)) {
+                    signRecord(state, hostIndex, host.newest.rank(), host.earlierCalls);
+                } else {
+                    endCall(state, hostIndex);
+                }
+            }
+            case GENERATION_LOOKUP -> {
+                if (isPermitted(state, host)) {
+                    sendClaim(state, host);
+                } else {
+                    endCall(state, hostIndex);
+                }
+            }
+            case CLAIM -> completeClaim(state, hostIndex);
+            case STORE -> {
+                state.savedCalls |= host.pending.origin().call();
+                host.leaseStart = host.operation.isTheft() ? Host.NO_LEASE : host.pending.date();
+                host.settledReaders = scenario.has(Feature.REPAIR) ? host.pending.readers() : Host.UNSETTLED;
+                host.wideningCall = 0;
+                host.pinned = Header.NONE;
+                endCall(state, hostIndex);
+            }
+            case IDLE -> throw new IllegalStateException("host " + hostIndex + " has no call");
+        }
+    }
+
+    private void completeClaim(ModelState state, int hostIndex) {
+        Host host = state.hosts[hostIndex];
+        Rank term = host.pending.rank();
+        if (host.operation.isTheft() || host.newest.rank().getTerm().compareTo(term) > 0) {
+            endCall(state, hostIndex);
+            return;
+        }
+        if (isPermitted(state, host)) {
+            host.leaseStart = state.now;
+            if (!rules.contains(Rule.FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE) && state.isSaved(host.newest)) {
+                host.settledReaders = host.newest.readers();
+            }
+        }
+        boolean isSameTerm = host.newest.rank().getTerm().equals(term);
+        signRecord(state, hostIndex, isSameTerm ? host.newest.rank() : term, host.earlierCalls);
+    }
+
+    /** T4: returns whether the call may sign above the newest record that its host knows. */
+    private boolean isPermitted(ModelState state, Host host) {
+        if (host.operation.isWithdrawal()) {
+            return true;
+        }
+        if (host.operation == Operation.TAKE_OVER
+                && rules.contains(Rule.STANDBY_CHECKS_THE_RECORD_OF_THE_GRANT)
+                && host.newest.date() == state.now) {
+            return false;
+        }
+        if (scenario.has(Feature.PRIVATE_KEY_FILE)
+                && rules.contains(Rule.PRIVATE_KEY_FILE_SIGNS_NO_PUBLIC_RECORD)
+                && host.readers == Operation.EVERYONE) {
+            return false;
+        }
+        return mayWiden(host)
+                || TermRules.keepsRestriction(host.readers, host.newest.readers())
+                || !rules.contains(Rule.READERS_ARE_CHECKED);
+    }
+
+    private boolean mayWiden(Host host) {
+        return host.operation.isWidening()
+                || (host.operation == Operation.RETRY
+                        && (host.newest.isSame(host.pinned)
+                                || !rules.contains(Rule.RETRY_WIDENS_ONLY_THE_PINNED_RECORD)));
+    }
+
+    private void signRecord(ModelState state, int hostIndex, Rank previousRank, long callsBeforePlaintext) {
+        Host host = state.hosts[hostIndex];
+        if (!isPermitted(state, host)) {
+            endCall(state, hostIndex);
+            return;
+        }
+        int readers = host.readers;
+        if (host.operation.isWithdrawal()) {
+            readers = rules.contains(Rule.WITHDRAWAL_CARRIES_THE_READERS) ? host.newest.readers() : Operation.EVERYONE;
+        }
+        if (host.settledReaders != Host.UNSETTLED && readers != host.settledReaders) {
+            host.settledReaders = rules.contains(Rule.NARROWING_NEEDS_A_WIDE_SAVE) ? Host.UNSETTLED : readers;
+        }
+        if (!rules.contains(Rule.ONLY_A_SAVE_EXTENDS_THE_LEASE)) {
+            host.leaseStart = state.now;
+        }
+        HostSetup setup = scenario.hosts.get(hostIndex);
+        Origin origin = new Origin(
+                host.operation,
+                getCall(host, hostIndex),
+                host.earlierCalls,
+                host.operation.isWithdrawal() ? 0 : callsBeforePlaintext,
+                mayWiden(host) ? host.wideningCall : 0);
+        Rank rank = previousRank.withSequence(previousRank.sequence() + 1);
+        host.newest = Header.create(rank, setup.hasMasterKey(), state.now, readers, origin);
+        sendRecord(state, host, host.newest);
+    }
+
+    private static void sendRecord(ModelState state, Host host, Header record) {
+        state.addHeader(record);
+        host.startPhase(Phase.STORE, record, state.tablePhase);
+    }
+
+    private static long getCall(Host host, int hostIndex) {
+        return 1L << (hostIndex * CALL_BITS_PER_HOST + host.callCount);
+    }
+}

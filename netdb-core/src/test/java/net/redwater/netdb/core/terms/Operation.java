@@ -1,0 +1,55 @@
+package net.redwater.netdb.core.terms;
+
+/** What a call asks of its host. The service has the clients A and B. */
+enum Operation {
+    /** Publishes for the host's current list. */
+    RENEW,
+    REMOVE_A,
+    REMOVE_B,
+    REMOVE_ALL,
+    /** Publishes for both clients, with the permission to widen. */
+    WIDEN,
+    /** Publishes for everyone, with the permission to widen. */
+    WIDEN_TO_PUBLIC,
+    /** The automatic retry of a widening that was not saved. */
+    RETRY,
+    /** Publishes without a list and without the permission to widen. */
+    OMIT_LIST,
+    /** A standby's publish. */
+    TAKE_OVER,
+    WITHDRAW,
+    /** The master key's withdrawal, which retires all delegations. */
+    RETIRE,
+    /** Claims the highest term number. */
+    STEAL_TERM,
+    /** Stores a public record with the highest term number, without a claim. */
+    STEAL_RECORD;
+
+    static final int CLIENT_A = 1;
+    static final int CLIENT_B = 2;
+    static final int BOTH_CLIENTS = CLIENT_A | CLIENT_B;
+    static final int EVERYONE = BOTH_CLIENTS | TermRules.UNLISTED_READERS;
+
+    int computeReaders(int previousReaders) {
+        return switch (this) {
+            case REMOVE_A -> previousReaders & CLIENT_B;
+            case REMOVE_B -> previousReaders & CLIENT_A;
+            case REMOVE_ALL -> 0;
+            case WIDEN -> BOTH_CLIENTS;
+            case WIDEN_TO_PUBLIC, OMIT_LIST, STEAL_RECORD -> EVERYONE;
+            case RENEW, RETRY, TAKE_OVER, WITHDRAW, RETIRE, STEAL_TERM -> previousReaders;
+        };
+    }
+
+    boolean isWidening() {
+        return this == WIDEN || this == WIDEN_TO_PUBLIC;
+    }
+
+    boolean isWithdrawal() {
+        return this == WITHDRAW || this == RETIRE;
+    }
+
+    boolean isTheft() {
+        return this == STEAL_TERM || this == STEAL_RECORD;
+    }
+}
