@@ -52,6 +52,7 @@ enum Configuration {
     REPAIR_AND_WIDENING,
     REPAIR_AND_DELEGATIONS,
     REPAIR_AND_EXPIRY,
+    REPAIR_AND_LIAR,
     BUG_38_CONCURRENT_CHANGES,
     BUG_38_UNKNOWN_LIST,
     BUG_234,
@@ -163,6 +164,11 @@ enum Configuration {
                                 .withHost(2, 1, RENEW))
                         .withTicks(3)
                         .withFeatures(JOINT_LOSS);
+            case REPAIR_AND_LIAR ->
+                allowDelegations(2)
+                        .withTable(Quorums.createGroups("ABCD", "ABCD"))
+                        .withLiars("A")
+                        .withFeatures(REPAIR);
             case BUG_38_CONCURRENT_CHANGES ->
                 allowCalls(3).withHost(1, 2, REMOVE_A).withHost(MASTER_KEY, 2, REMOVE_B);
             case BUG_38_UNKNOWN_LIST ->

@@ -90,11 +90,13 @@ final class HostModel {
         for (Header header : state.headers) {
             newest = !header.isClaim() && replicaModel.isNewer(header, newest) ? header : newest;
         }
-        // One replica suffices to make the claim a retirement, so it counts from its signature.
+        // One replica suffices to make the claim a retirement, so it counts from its signature. A key that the host
+        // knows to be retired works only after an eviction.
         state.hasRejectedCallRetiredKey |= state.isSaved(newest)
                 && newest.isLive(state.now)
                 && (host.earlierCalls & newest.origin().call()) != 0
                 && !newest.isMasterKey()
+                && !TermRules.isRetired(newest.rank().generation(), host.newest.rank())
                 && TermRules.isRetired(newest.rank().generation(), host.pending.rank())
                 && host.wideningCall == 0
                 && !host.operation.isTheft()
@@ -199,7 +201,7 @@ final class HostModel {
         for (Quorums quorums : listQuorums(state, host)) {
             boolean isMet = isLookup(host)
                     ? replicaModel.getReadQuorum(quorums).test(host.replyMask)
-                            || (host.phase == Phase.GENERATION_LOOKUP && isRepairLookup(host, quorums))
+                            || (host.phase == Phase.GENERATION_LOOKUP && isRepairLookup(state, host, quorums))
                     : replicaModel.getSaveQuorum(quorums).test(host.replyMask)
                             && (!needsWideSave(host) || quorums.wideSave().test(host.replyMask));
             if (!isMet) {
@@ -210,8 +212,11 @@ final class HostModel {
     }
 
     /** The lookup before a new generation needs only the readers, which a repair read shows (T11). */
-    private boolean isRepairLookup(Host host, Quorums quorums) {
-        return scenario.has(Feature.REPAIR) && quorums.repairRead().test(host.replyMask);
+    private boolean isRepairLookup(ModelState state, Host host, Quorums quorums) {
+        return scenario.has(Feature.REPAIR)
+                && quorums.repairRead().test(host.replyMask)
+                && (!quorums.read().test(state.getReadyMask())
+                        || !rules.contains(Rule.REPAIR_LOOKUP_NEEDS_A_KEY_WITHOUT_A_READ));
     }
 
     private boolean needsWideSave(Host host) {
