@@ -21,6 +21,9 @@ final class Host {
     /** The newest record that it has signed or was shown. While it has a lease, that is its own. */
     Header newest = Header.NONE;
 
+    /** The newest live record that this call knows. It matters only while {@link #newest} has expired. */
+    Header newestLive = Header.NONE;
+
     int leaseStart = NO_LEASE;
 
     /** The readers of the term's last wide save, if it has signed for no others since. */
@@ -46,6 +49,7 @@ final class Host {
         Host copy = new Host();
         copy.readers = readers;
         copy.newest = newest;
+        copy.newestLive = newestLive;
         copy.leaseStart = leaseStart;
         copy.settledReaders = settledReaders;
         copy.wideningCall = wideningCall;
@@ -80,6 +84,7 @@ final class Host {
         }
         return Fingerprints.combine(
                 newest.fingerprint(),
+                newestLive.fingerprint(),
                 pinned.fingerprint(),
                 pending.fingerprint(),
                 wideningCall,

@@ -43,6 +43,7 @@ final class HostModel {
         host.callCount++;
         host.operation = operation;
         host.earlierCalls = state.endedCalls;
+        learnRecord(host, host.newest, state.now);
         host.readers = operation.computeReaders(host.readers);
         if (operation != Operation.RETRY) {
             host.wideningCall = operation.isWidening() ? getCall(host, hostIndex) : 0;
@@ -142,7 +143,7 @@ final class HostModel {
         if (!replicaModel.isLiar(replicaIndex)) {
             Replica replica = state.replicas[replicaIndex];
             if (isLookup(host) || (host.phase == Phase.CLAIM && rules.contains(Rule.GRANT_SHOWS_THE_RECORD))) {
-                learnRecord(host, replica.record());
+                learnRecord(host, replica.record(), state.now);
             }
             if (!isLookup(host)) {
                 state.replicas[replicaIndex] = replicaModel.storeHeader(replica, host.pending, state.now);
@@ -153,7 +154,11 @@ final class HostModel {
         }
     }
 
-    void learnRecord(Host host, Header record) {
+    void learnRecord(Host host, Header record, int now) {
+        // Before the first expiry, this field would only multiply the states.
+        if (now >= Scenario.LIFETIME && record.isLive(now) && replicaModel.isNewer(record, host.newestLive)) {
+            host.newestLive = record;
+        }
         if (replicaModel.isNewer(record, host.newest)) {
             host.newest = record;
             host.endTerm();
@@ -169,6 +174,7 @@ final class HostModel {
         host.startPhase(Phase.IDLE, Header.NONE, TablePhase.PREVIOUS);
         host.operation = Operation.RENEW;
         host.earlierCalls = 0;
+        host.newestLive = Header.NONE;
     }
 
     /** Restarts a host with an empty disk, or with that of tick 0. */
@@ -283,7 +289,8 @@ final class HostModel {
         }
         if (host.operation == Operation.TAKE_OVER
                 && rules.contains(Rule.STANDBY_CHECKS_THE_RECORD_OF_THE_GRANT)
-                && host.newest.date() == state.now) {
+                && host.newest.date() == state.now
+                && !TermRules.raisesGeneration(host.pending.rank(), host.newest.rank())) {
             return false;
         }
         if (scenario.has(Feature.PRIVATE_KEY_FILE)
@@ -291,16 +298,28 @@ final class HostModel {
                 && host.readers == Operation.EVERYONE) {
             return false;
         }
-        return mayWiden(host)
-                || TermRules.keepsRestriction(host.readers, host.newest.readers())
+        return mayWiden(state, host)
+                || TermRules.keepsRestriction(host.readers, getPermittedReaders(state, host))
                 || !rules.contains(Rule.READERS_ARE_CHECKED);
     }
 
-    private boolean mayWiden(Host host) {
+    private int getPermittedReaders(ModelState state, Host host) {
+        return host.newest.readers() & getOutrankedLiveRecord(state, host).readers();
+    }
+
+    /** An expired record of an evicted generation outranks the live records of older keys, which may carry a later removal. */
+    private Header getOutrankedLiveRecord(ModelState state, Host host) {
+        return host.newest.isLive(state.now) || !rules.contains(Rule.LIVE_RECORD_BINDS_BELOW_AN_EXPIRED_ONE)
+                ? Header.NONE
+                : host.newestLive;
+    }
+
+    private boolean mayWiden(ModelState state, Host host) {
+        boolean isPinned = host.newest.isSame(host.pinned)
+                && getOutrankedLiveRecord(state, host).isSame(Header.NONE);
         return host.operation.isWidening()
                 || (host.operation == Operation.RETRY
-                        && (host.newest.isSame(host.pinned)
-                                || !rules.contains(Rule.RETRY_WIDENS_ONLY_THE_PINNED_RECORD)));
+                        && (isPinned || !rules.contains(Rule.RETRY_WIDENS_ONLY_THE_PINNED_RECORD)));
     }
 
     private void signRecord(ModelState state, int hostIndex, Rank previousRank, long callsBeforePlaintext) {
@@ -311,7 +330,9 @@ final class HostModel {
         }
         int readers = host.readers;
         if (host.operation.isWithdrawal()) {
-            readers = rules.contains(Rule.WITHDRAWAL_CARRIES_THE_READERS) ? host.newest.readers() : Operation.EVERYONE;
+            readers = rules.contains(Rule.WITHDRAWAL_CARRIES_THE_READERS)
+                    ? getPermittedReaders(state, host)
+                    : Operation.EVERYONE;
         }
         if (host.settledReaders != Host.UNSETTLED && readers != host.settledReaders) {
             host.settledReaders = rules.contains(Rule.NARROWING_NEEDS_A_WIDE_SAVE) ? Host.UNSETTLED : readers;
@@ -325,7 +346,7 @@ final class HostModel {
                 getCall(host, hostIndex),
                 host.earlierCalls,
                 host.operation.isWithdrawal() ? 0 : callsBeforePlaintext,
-                mayWiden(host) ? host.wideningCall : 0);
+                mayWiden(state, host) ? host.wideningCall : 0);
         Rank rank = previousRank.withSequence(previousRank.sequence() + 1);
         host.newest = Header.create(rank, setup.hasMasterKey(), state.now, readers, origin);
         sendRecord(state, host, host.newest);
@@ -333,6 +354,7 @@ final class HostModel {
 
     private static void sendRecord(ModelState state, Host host, Header record) {
         state.addHeader(record);
+        host.newestLive = Header.NONE;
         host.startPhase(Phase.STORE, record, state.tablePhase);
     }
 

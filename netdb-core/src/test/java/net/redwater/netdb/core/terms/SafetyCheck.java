@@ -63,7 +63,13 @@ final class SafetyCheck {
             // Until it is retired, a stolen key is as valid as its owner's copy.
             return null;
         }
-        if (!keepsRetirements && isSavedAfterEviction(state, saved)) {
+        // A record that had expired and was evicted before the save still retires the key of the save when it
+        // reappears.
+        if (!keepsRetirements
+                && isNewer
+                && !saved.isMasterKey()
+                && TermRules.isRetired(saved.rank().generation(), other.rank())
+                && !other.isLive(saved.date())) {
             return null;
         }
         if (isNewer && isEarlier(other, saved)) {
@@ -72,6 +78,7 @@ final class SafetyCheck {
         if (isNewer
                 && other.origin().operation() == Operation.TAKE_OVER
                 && saved.date() == other.date()
+                && saved.rank().generation() == other.rank().generation()
                 && !isRepaired(state)) {
             return Violation.DISPLACED_PRIMARY;
         }
@@ -92,19 +99,6 @@ final class SafetyCheck {
                 (other.origin().callsBeforePlaintext() & saved.origin().call()) != 0;
         boolean isChecked = other.readers() != Operation.EVERYONE || scenario.has(Feature.STRICT_PUBLIC_DISCLOSURE);
         return isPlaintextLater && isChecked ? Violation.DISCLOSED_PLAINTEXT : null;
-    }
-
-    /** Returns whether the key of {@code saved} works only because the replicas have evicted a record that retires it. */
-    private static boolean isSavedAfterEviction(ModelState state, Header saved) {
-        for (Header header : state.headers) {
-            if (!saved.isMasterKey()
-                    && TermRules.isRetired(saved.rank().generation(), header.rank())
-                    && !header.isClaim()
-                    && !header.isLive(saved.date())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** A standby cannot see a primary's record whose holders are all lost. */

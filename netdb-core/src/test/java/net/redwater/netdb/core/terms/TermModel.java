@@ -178,7 +178,7 @@ final class TermModel {
                 if (host.phase == Phase.CLAIM && !header.isClaim() && replicaModel.isNewer(header, host.newest)) {
                     steps.add(new Step(
                             () -> "host " + hostIndex + " is shown " + header,
-                            next -> hostModel.learnRecord(next.editHost(hostIndex), header)));
+                            next -> hostModel.learnRecord(next.editHost(hostIndex), header, next.now)));
                 }
             }
         }

@@ -12,7 +12,7 @@ enum Violation {
     DISCLOSED_PLAINTEXT,
     /** A delegated key's record supersedes, or is saved after, a saved record of a later generation. */
     RETIRED_KEY_WORKS,
-    /** A standby's record supersedes a saved record that is not about to expire. */
+    /** A standby's record supersedes a saved record of its own generation that is not about to expire. */
     DISPLACED_PRIMARY,
     /** A call that an earlier save rejects has retired the key of that save, so that no host publishes. */
     REJECTED_CALL_RETIRES_A_KEY,
