@@ -48,6 +48,7 @@ each decision; [docs](../docs) has the current ones.
 - [A withdrawal that needs no knowledge, and one deadline per publish](withdrawal.md)
 - [Schedules that show no restart](unlinkable-schedules.md)
 - [Why service keys are not blinded](blinded-keys.md)
+- [Claimed terms: the rules, and the model that checks them](claimed-terms.md)
 
 ## Overload
 

@@ -1,0 +1,314 @@
+# Claimed terms: the rules, and the model that checks them
+
+**Status.** Designed and modeled, not built. `TermRules`, in the tests of `netdb-core`, has the rules as pure functions, and `TermModelTest` searches them.
+
+**Problem.** One integer encodes a service's delegation, the time, changes of readers and ties. It emulates a compare-and-swap with margins, and each fix has caused the next bug:
+[400](bug-400-unsaved-version-erases-master-save.md) led to [500](bug-500-unsaved-master-version-erases-delegated-save.md), [501](bug-501-changes-at-a-delegation-expiry.md) and [502](bug-502-renewal-passes-a-master-removal.md).
+
+**Design.** Records are ordered by (generation, term, sequence), as in Multi-Paxos. A host claims a term on a save quorum, whose replies show it the newest record.
+Replicas acknowledge nothing below their highest term. Two saves intersect, so a claim either sees a save or prevents it. The first draft said no more than that, and was unsound
+with expiry, rotation and repair; see [what the draft got wrong](#what-the-first-draft-got-wrong). Routers' records keep their versions, and have no claims.
+
+## Rules
+
+L is the service lifetime, 11 minutes by default, and S the maximum clock skew, 1 minute. A **header** is a claim or a record's header. A **grant** is the acknowledgment of a claim.
+
+| Rule | Statement | Function |
+|---|---|---|
+| T1 Order | A **rank** is (generation, term number, nonce, sequence), compared in that order, then by header hash. The first three are the **term**. A delegated key signs only in the generation that equals its issue second, and is retired by a higher one. A record is current in spite of a lower rank if it is dated S after the other's expiry, and that one does not retire its key. This is R2's resumption, now for every record that has a term or a generation. | `Rank`, `isResumedAfter`, `isRetired` |
+| T2 Choice | The term number is the service's clock in ms, or the highest shown one of the generation plus 1. Each claim has a new random nonce. A term lives in memory only, so each restart claims anew. Only a header with a valid signature counts as shown. The master key takes the highest shown generation; the next one if the term numbers are exhausted; and at least the second after its call for a withdrawal. A host claims a generation above that of every record that it knows only after a lookup whose result passes T4. | `chooseTerm`, `raisesGeneration` |
+| T3 Fence | A replica's **fence** is the highest term of any unexpired header that it has received. It acknowledges a header, after the fsync, only at or above the fence, also if it holds that very record. It still stores a newer record below the fence, which may be saved elsewhere. A grant shows the replica's record. A claim needs the quorum of a save, with the same waits for a confirmed one (R4, R6, R8). | `passesFence` |
+| T4 Readers | After the grant, a host signs only if no shown record has a higher term, and only for readers of the newest record that it was shown or remembers, unless the call widens. If that record has expired, the newest live one that the call knows binds too. A withdrawal carries these restrictions. An automatic retry widens only while the newest record is the one that the host knew when the call ended, and no other binds. A private key file signs no public record. A standby decides by the record that the grants show. | `keepsRestriction` |
+| T5 Lease | The holder signs further records without a claim, dated less than L after its claim or its last **saved** record. A newer record of another host ends the term. | `isLeaseValid` |
+| T6 Disclosure | The holder needs a lookup that began after it was given the plaintext, and that shows no other host's newer record. It needs none for a withdrawal, for a public record after a public one, or for the plaintext of its previous record with no further readers. A grant counts as that lookup. | `needsLookup` |
+| T7 Expiry | A header is accepted only until its expiry, L after its date. A replica keeps its fence for **2 L + 3 S** of running time (25 minutes) after the last header of that term, and the record for L + 2 S as today. Beyond that it keeps only retirements: the last record of a service that has a generation or a restriction, and the first header of its highest generation, **also if that is a claim**. | `computeFenceRetention`, `isRetained` |
+| T8 Placement | Records go to the epochs of R3. A claim goes to each epoch from **one fence retention before its date** to L + S after it, and needs its quorum in each. | |
+| T9 Catch-up | A replica in a gap acknowledges no header, as today for services. A catch-up copies fences and **retirements** with their remaining retention, and its waits (R7, R8) cover grants. Time closes a gap for acknowledgments only after the fence retention. | |
+| T10 Wide save | A **wide save** is a save with 12 of the 16 seats, where a member of both groups has two; in smaller groups, n - f of each, added. Every confirmed save is wide. A claim needs one if its generation exceeds the newest record's. A restricted record needs one, unless its term has had a wide save of exactly its readers, and has signed for no others since. | `isWideSave`, `needsWideSave` |
+| T11 Repair | A replica in a gap is **repairable** once it has copied from ready replicas with 5 seats, after the waits of T9. It then applies T3 to **fresh** terms: those whose number exceeds every clock at the gap's opening. It is ready once it has stored a *record* of such a term that it may acknowledge. So the owner repairs a key with an ordinary claim and store. | `isRepairRead`, `isClaimedAfterGap` |
+| T12 Versions | Version v of formats 1 and 2 has the rank (v >> 21, 0, 0, v) from 2^48, and else (0, 0, 0, v). A sequence is the clock in units of 2^-21 s, or the previous one plus 1. The API reports it as `version`. | `convertVersion`, `chooseSequence` |
+
+T1 to T3 replace R1 for services, T4 to T6 most of R16, and T9 to T11 extend R7. The order of term numbers is safe with any clocks. Clocks matter for the lease, the resumption and a fresh term.
+
+## Implementation
+
+Byte layouts, reply codes and the handling of results are proposals. The model checks what they carry, not their encoding.
+
+### Formats
+
+| Item | Content |
+|---|---|
+| Header, format 3 | As format 1, with `u8 flags, u32 generation, u48 term number, u48 nonce, u64 sequence` in place of the version, and a delegation if flagged. Flags: delegated and **retained**. The record is invalid if a delegation's issue time is not the generation. Leave room for a signature type. |
+| Retained flag | Replicas cannot see a restriction. A host sets the flag if the generation is above 0, the record is restricted, or the newest record had the flag. Versions from 2^48 count as flagged. |
+| Claim | A header with sequence 0, its signature and no body. It is no record: no lookup returns it. Its term number, date and expiry carry the service's clock offset, and its nonce names no host (R12). |
+| Stamp | The rank and 8 bytes of the header hash: 32 bytes in place of 16, in each answer for a service. A variable-length encoding could save most of that. |
+| `records.db` | Per routing key, a fence row with the signed header and its remaining retention. While the record is of the fence's term, the record's row can serve; its header must then outlast its body. A claim for a new key counts as a new key (R9), and has the price of a store. |
+| `state.db` | Restrictions and remembered versions get ranks. A registration with an unsaved widening stores the pinned stamp (T4). No term, lease or sequence is stored. |
+| Key file | A `private` flag, which a delegation inherits. |
+
+### Messages
+
+| Request | Reply | When |
+|---|---|---|
+| `CLAIM`: routing key, claim, known stamp | `GRANTED`, with the replica's stamp, and its record if that is newer than the known one | T3, after the fsync and the announcement of the write counter. It has the *after catch-up* flag of `STORED`. It counts once the host holds an authentic record of at least that stamp, as an answer does (R5). |
+| `CLAIM` or `STORE` | `FENCED`, with the fence's signed header | The term is below the fence. `ROLLED_BACK` stays for a newer record. |
+| | `NOT_READY`, with the lowest fresh term number if the replica is repairable | T9, T11. That number is the gap's opening plus 2 S, by the replica's clock. The claim's date must exceed it too, and shared clock steps suspend repairs as they do for routers' keys. |
+| `RECONCILE`, `FETCH` | In a catch-up, also fences and retirements | T9. Ordinary sessions and floods need not spread claims. |
+| `RETIREMENT` | As today, also for a claim | T7. An offered claim sets the generation of the fence. |
+
+A repeated claim or store is acknowledged again. All of them go through the service's tunnels (R11). A replica must serve a previous epoch's key for claims until the fence retention has passed (T8).
+
+### A host's call
+
+A router has one term per service and key, and runs a service's calls in order (R18). Its states are `NO_TERM`, `LOOKING_UP`, `CLAIMING`, `STORING` and `HOLDING`.
+
+1. With a lease, look up if T6 says so, check T4, sign the next sequence and store it.
+2. Without one, look up first if the claim would raise the known generation, and stop if T4 rejects the call. Only if the replicas that reply `NOT_READY` could make a save do 5 ready seats suffice for this lookup.
+3. Claim by T2. After a `FENCED` that prevents the quorum, choose again, after a random backoff from the second time on.
+4. Check T4 against the newest record of the grants. Sign, dated no earlier than that record, and store.
+5. A store that lacks its quorum for `FENCED`, `ROLLED_BACK` or a repairable replica's `NOT_READY` continues at step 2. So does a failed lookup in step 1. After a save with a minority of `FENCED`, claim before the next record if the key can exceed that fence, or those replicas confirm nothing.
+
+| Case | Round trips | Result |
+|---|---|---|
+| The holder renews a public record, withdraws, or renews or narrows unchanged plaintext | 1 | |
+| The holder has new private plaintext, or widens | 2 | A retry may use the lookup of its call, so a slow path needs two attempts of one round trip. |
+| A first publish, a restart, a takeover, or a publish after a lapse | 2 | |
+| A router's first publish with a delegation, or above a delegation's record; the master key's withdrawal | 3 | No withdrawal is signed without a grant. A retry may use the lookup and the lease. |
+| A shown record retires the key | | `REJECTED`, remembered as today. |
+| Only a shown claim retires it | | `REJECTED` if the quorum fails. Not remembered, since the claim may be on a minority. |
+| A delegation's term numbers are exhausted, which takes a thief | | `VERSIONS_EXHAUSTED`. |
+| A save that T10 needs is not wide | | `UNAVAILABLE`, although readers find the record. |
+
+A registration that T4 rejects retries with lookups, not claims, which would depose the active host each time. The times of a takeover stay, as does the rule of R16 for a standby that finds no record.
+
+### Migration
+
+Nothing is rewritten, so a kill cannot interrupt it. Signed records of formats 1 and 2 stay valid, and `convertVersion` gives their rank when they are parsed. It also converts, on load, a client's remembered version, its
+remembered delegation, a restriction's two versions and a withdrawal's announced version, which counts as a shown rank. New rows need a length or a tag that the old ones cannot have. Such a record's fence is (generation, 0, 0), below every claim of its generation.
+
+`VersionConversionTest` lets `RecordSigner` sign 60 histories of 40 records, by the master key and delegations, with changes of readers, tie-breakers, withdrawals and lapses. For every pair, the conversion keeps the order, the resumption,
+the retirement and the remembered retirement. A new sequence exceeds every such version. Only a delegation issued before April 1974 gets a wrong generation; its versions are below 2^48 today too.
+
+### What is deleted
+
+`SigningHistory` and `EarlierCalls`; `VersionTerms`, but for the resumption; in `RecordSigner`, all but the dating and the signature; in `Publish` and `CheckedPublishQueue`, conditional versions, margins, tie-breakers, random skips, double stores and
+the timeouts that choose between them; the announced version of new withdrawals; a delegation's range and its clock. The deferred store under a later epoch's key can go too: the model sends a record to all its epochs at once.
+Padding tags stay, for the comparison of readers in T10.
+
+## The model
+
+| Property | Violation |
+|---|---|
+| No read misses a live save. No record of a call that ended before a saved call began supersedes that save. | `STALE_READ`, `HIDDEN_SAVE` |
+| A client that a save excludes can read no higher record, and no plaintext that was given after the save, unless a later or concurrent call widens. | `READMITTED_CLIENT`, `DISCLOSED_PLAINTEXT` |
+| A retired key supersedes and saves nothing. | `RETIRED_KEY_WORKS` |
+| A standby displaces no fresh save. A rejected call retires no key. | `DISPLACED_PRIMARY`, `REJECTED_CALL_RETIRES_A_KEY` |
+| From every state without a call in progress, each valid key saves with one claim and one store once faults stop. Storage returns to the retirements, whatever is replayed. | `NO_PROGRESS`, `UNBOUNDED_STORAGE` |
+
+Any call may fail after any step, a claim may have any number, and a claiming host may be shown any signed record. A liar acknowledges everything and stores nothing. A thief signs the highest term number.
+L is 2 ticks. The properties compare each save with everything that was ever signed, whether or not a replica holds it. States are compared by a 64-bit hash, up to symmetric replicas.
+
+```sh
+mvn -pl netdb-core test -Dtest=TermModelTest    # 71 s on one core, in a heap of 1 GiB; prints each counterexample
+# Larger bounds: -Dnetdb.test.term_extra_calls=1 -Dnetdb.test.term_seeds=100000 -DargLine=-Xmx6g
+```
+
+### All rules: no violation
+
+`Configuration` has the calls of each search: 2 or 3 calls by up to 3 hosts, after a saved record. Searches have 3 replicas per table with majority quorums, or 1 where calls or ticks are the subject. Those with a liar have 4, and use `QuorumPolicy`.
+
+| Search | States | With one more call, run once |
+|---|---|---|
+| `READERS` | 724,381 |  |
+| `REPLAYED_MESSAGES` | 11,558 | 729,088 |
+| `WIDENING` | 42,299 | 1,642,986 |
+| `PUBLIC_SERVICE` | 342,105 |  |
+| `DELEGATIONS` | 178,251 |  |
+| `DELEGATIONS_AND_QUORUMS` | 10,741 | 1,920,827 |
+| `STOLEN_KEY` | 73,633 |  |
+| `RESTORED_HOST` | 75,637 | 1,698,013 |
+| `LIAR` | 542,181 |  |
+| `LIAR_AND_STOLEN_KEY` | 174,689 |  |
+| `LOST_DISK` | 33,073 | 1,624,938 |
+| `TABLE_CHANGE` | 146,503 |  |
+| `TABLE_CHANGE_AND_LOST_DISK` | 650,761 |  |
+| `EXPIRY` | 845,533 |  |
+| `EXPIRY_AND_QUORUMS` | 27,722 | 1,837,444 |
+| `EXPIRY_AND_DELEGATIONS` | 874,191 |  |
+| `EVICTION_AND_DELEGATIONS` | 1,162,189 |  |
+| `EXPIRY_AND_LOST_DISK` | 74,772 |  |
+| `EVICTION_AND_LOST_DISK` | 27,570 | 895,571 |
+| `EXPIRY_AND_STOLEN_KEY` | 20,052 | 1,853,264 |
+| `STANDBY` | 21,013 | 1,495,830 |
+| `ROTATION` | 568,920 |  |
+| `ROTATION_AND_DELEGATIONS` | 2,066,571 |  |
+| `ROTATION_AND_QUORUMS` | 140,598 |  |
+| `REPAIR_AND_READERS` | 114,007 | 5,969,729 |
+| `REPAIR_AND_REPLAYS` | 117,148 |  |
+| `REPAIR_AND_WIDENING` | 1,705,730 |  |
+| `REPAIR_AND_DELEGATIONS` | 160,765 |  |
+| `REPAIR_AND_EXPIRY` | 209,997 |  |
+| `REPAIR_AND_LIAR` | 43,481 |  |
+| `BUG_38_CONCURRENT_CHANGES` | 175,815 |  |
+| `BUG_38_UNKNOWN_LIST` | 5,610 |  |
+| `BUG_234` | 1,214,272 |  |
+| `BUG_323` | 4,101 |  |
+| `BUG_400` | 189,737 |  |
+| `BUG_500` | 12,687 |  |
+| `BUG_501` | 6,873 |  |
+| `BUG_502` | 312,782 |  |
+
+The random searches use `QuorumPolicy` on groups of 8 and 8, with up to 28 calls, 6 ticks, replays, a restored host and repairs. All but `MASS_LOSS` have a rotation and a table change.
+
+| Search | States in 3,000 seeds | In 100,000 seeds, run once |
+|---|---|---|
+| `SHARED_KEY` | 830,159 | 27,643,384 |
+| `DELEGATIONS_AND_STOLEN_KEY` | 802,617 | 26,715,302 |
+| `EVICTED_RETIREMENTS` | 833,839 | 27,694,051 |
+| `MASS_LOSS` | 577,009 | 19,103,447 |
+| `LIARS` | 851,108 | 28,289,020 |
+
+Random search is the weaker of the two: with 3,000 seeds, an earlier version of it noticed 33 of 46 missing rules. It found most of the late corrections, though, since it combines all features.
+
+### Without one rule
+
+States are those visited up to the shortest counterexample. "Unsaved" is a record whose call has failed, and H1 and H2 are hosts.
+
+| Left out | States | Violation | Counterexample |
+|---|---|---|---|
+| `EXPIRED_RECORD_YIELDS_TO_A_LATER_DATE` | 17,122 | `HIDDEN_SAVE` | After a lapse, a lower term saves. The expired record returns and hides it. |
+| `RETIRED_KEY_CANNOT_RESUME` | 6,529 | `RETIRED_KEY_WORKS` | The newer delegation's record expires, and a thief's later record supersedes it. |
+| `FENCE_COMPARES_THE_GENERATION_FIRST` | 21 | `NO_PROGRESS` | A thief claims the highest term number, which fences the next delegation. |
+| `TERM_HAS_A_RANDOM_NONCE` | 19,878 | `HIDDEN_SAVE` | A restored host claims its term again. Its unsaved record ties with the save. |
+| `TERM_IS_NOT_STORED` | 850 | `HIDDEN_SAVE` | A restored host signs a sequence again, with the same result. |
+| `SHOWN_CLAIM_IS_VERIFIED` | 11 | `NO_PROGRESS` | A liar invents a later generation, and the host stops. |
+| `MASTER_KEY_ADOPTS_THE_SHOWN_GENERATION` | 20 | `NO_PROGRESS` | The master key cannot follow a delegation's record. |
+| `MASTER_KEY_LEAVES_AN_EXHAUSTED_GENERATION` | 21 | `NO_PROGRESS` | A thief's highest term number stops the master key. |
+| `CLAIM_NEEDS_A_SAVE` | 2,228 | `READMITTED_CLIENT` | H2's only grant is from the replica that missed H1's removal. |
+| `CLAIM_BELOW_THE_FENCE_IS_REFUSED` | 667,308 | `HIDDEN_SAVE` | A grant below an old fence leaves none of its own. That expires, and a lower term saves below the unsaved record. |
+| `STORE_BELOW_THE_FENCE_IS_REFUSED` | 8,055 | `READMITTED_CLIENT` | B grants H2's claim, and then acknowledges H1's removal. |
+| `HELD_RECORD_BELOW_THE_FENCE_IS_REFUSED` | 3,044 | `READMITTED_CLIENT` | The same, after a flood has brought the removal to B. Replicas acknowledge held records today. |
+| `GRANT_SHOWS_THE_RECORD` | 8,241 | `READMITTED_CLIENT` | H2 signs without seeing H1's removal. |
+| `NEW_GENERATION_NEEDS_A_LOOKUP` | 580 | `REJECTED_CALL_RETIRES_A_KEY` | A new delegation claims with the list from before a removal. |
+| `LIARS_NEED_CONFIRMED_QUORUMS` | 231 | `STALE_READ` | The read meets the save only in the liar. |
+| `READERS_ARE_CHECKED` | 7,965 | `READMITTED_CLIENT` | H2 sees the removal, and signs its own list. |
+| `LIVE_RECORD_BINDS_BELOW_AN_EXPIRED_ONE` | 1,080,420 | `READMITTED_CLIENT` | After an eviction, the old key saves a removal. H2 is also shown the expired record of the newer key, and takes its list. |
+| `WITHDRAWAL_CARRIES_THE_READERS` | 4 | `READMITTED_CLIENT` | The withdrawal permits every list. |
+| `RETRY_WIDENS_ONLY_THE_PINNED_RECORD` | 10,978 | `READMITTED_CLIENT` | H2's widening fails, H1 saves a removal, and the retry undoes it. |
+| `PRIVATE_KEY_FILE_SIGNS_NO_PUBLIC_RECORD` | 772 | `READMITTED_CLIENT` | After an eviction, a host without a list publishes openly. |
+| `STANDBY_CHECKS_THE_RECORD_OF_THE_GRANT` | 1,307 | `DISPLACED_PRIMARY` | The standby signs above a fresh record. |
+| `LAPSE_ENDS_THE_TERM` | 53,636 | `READMITTED_CLIENT` | The fence expires, and two hosts sign in their old terms. |
+| `ONLY_A_SAVE_EXTENDS_THE_LEASE` | 306,492 | `HIDDEN_SAVE` | Unsaved renewals outlast the fence, and hide a lower term's save. |
+| `NEW_PRIVATE_PLAINTEXT_NEEDS_A_LOOKUP` | 23,677 | `DISCLOSED_PLAINTEXT` | H2 saves a removal. The deposed H1 signs new entry points for its old list. |
+| `FENCE_OUTLASTS_THE_RECORD` | 41,354 | `HIDDEN_SAVE` | H1's renewal is unsaved. The fence is deleted with the record, and a lower term saves. |
+| `STORE_RENEWS_THE_FENCE` | 44,476 | `HIDDEN_SAVE` | The same, since the holder's records leave no fence. |
+| `RETENTION_COUNTS_RUNNING_TIME` | 7,069 | `READMITTED_CLIENT` | A clock step deletes B's fence, and B acknowledges H1's removal. |
+| `FENCE_IS_DELETED` | 540 | `UNBOUNDED_STORAGE` | It stays forever. |
+| `EXPIRED_CLAIM_IS_REFUSED` | 1,746 | `UNBOUNDED_STORAGE` | Replays keep the fence forever. |
+| `RETIREMENT_KEEPS_THE_RECORD` | 5,216 | `READMITTED_CLIENT` | The removal lapses, and H2 finds no list. |
+| `RETIREMENT_KEEPS_THE_CLAIMED_GENERATION` | 300,535 | `HIDDEN_SAVE` | A new delegation's record is unsaved, and its fence expires. The old key saves below it. |
+| `CLAIM_REACHES_THE_NEXT_EPOCH` | 183,605 | `HIDDEN_SAVE` | Two hosts claim before the rotation. After it, the deposed one saves. |
+| `CLAIM_REACHES_THE_PREVIOUS_EPOCH` | 25,633 | `HIDDEN_SAVE` | H1's renewal across the rotation is unsaved. H2 meets no fence in the new epoch, and saves below it. |
+| `CLAIM_COUNTS_IN_EVERY_TABLE` | 8,999 | `READMITTED_CLIENT` | The new member and one that missed the removal grant the claim. |
+| `GAP_REFUSES_CLAIMS` | 7,211 | `READMITTED_CLIENT` | A holder of the removal loses its disk, and grants. |
+| `GAP_REFUSES_STORES` | 5,441 | `READMITTED_CLIENT` | B grants, loses its disk, and acknowledges H1's removal. |
+| `CATCH_UP_COPIES_THE_FENCE` | 10,948 | `READMITTED_CLIENT` | The same after B's catch-up. |
+| `CATCH_UP_COPIES_RETIREMENTS` | 41,577 | `READMITTED_CLIENT` | A holder loses its disk, catches up after the removal has lapsed, and grants. Catch-up omits retirements today. |
+| `CATCH_UP_AWAITS_LOST_GRANTS` | 10,055 | `READMITTED_CLIENT` | B grants, loses its disk and catches up before the claim reaches C. |
+| `GAP_OUTLASTS_THE_FENCE` | 10,647 | `HIDDEN_SAVE` | The fence is lost, the gap closes by time, and a lower term saves below an unsaved renewal. |
+| `NEW_GENERATION_NEEDS_A_WIDE_SAVE` | 95,054 | `STALE_READ` | The survivor has missed the new delegation, and the retired key repairs the key. |
+| `NARROWING_NEEDS_A_WIDE_SAVE` | 17,211 | `READMITTED_CLIENT` | The survivor has missed the removal, and H2 repairs with the old list. |
+| `FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE` | 1,056,337 | `READMITTED_CLIENT` | H1's widening is unsaved. H2's save of the narrow list is lost, and H1 repairs above it. |
+| `FRESH_TERM_REPAIRS_A_GAP` | 39 | `NO_PROGRESS` | 2 of 3 disks are lost, and no publish succeeds. |
+| `REPAIR_NEEDS_A_REPAIR_READ` | 153,912 | `STALE_READ` | A retired key repairs an empty replica. |
+| `REPAIR_LOOKUP_NEEDS_A_KEY_WITHOUT_A_READ` | 4,135 | `REJECTED_CALL_RETIRES_A_KEY` | The lookup before a new generation ends with a liar and a replica that missed the removal. |
+| `REPAIR_NEEDS_A_FRESH_TERM` | 1,009 | `STALE_READ` | A replayed record closes the gap. |
+| `REPAIR_NEEDS_A_RECORD` | 2,929 | `STALE_READ` | A claim closes the gap, and the replica answers with the survivor's older record. |
+
+### Known bugs
+
+Each has a search with its keys and calls. The model does not contain today's arithmetic; without the fence, each search but that of the unknown list finds the bug's violation, so its bounds contain such a history.
+
+| Bug | Why it is excluded |
+|---|---|
+| [38](bug-38-private-service-gains-readers.md), concurrent changes; 501; 502 | The later claim sees the removal, or the removal is fenced and not `SAVED`. No key needs another's clock. |
+| [234](bug-234-withdrawal-hides-removal.md) | The same holds for the withdrawal's claim, whatever records intervene. |
+| 400, 500 | An unsaved record follows a granted claim, which fences every lower term until that record has expired. |
+| [323](bug-323-slow-path-fails-removal.md) | The holder removes a client with one store, **if the plaintext is unchanged**, as in `SlowRemovalTest`. With new entry points no design can: a host that may be deposed must hear from a quorum before it sends them. |
+| 38, unknown list | Only with a private key file. Without one, an evicted retirement still binds no host. |
+| Conditional versions | They are gone. A deposed host of a private service sends only plaintext that its readers already had. |
+
+## What the first draft got wrong
+
+The first draft was checked for 3 replicas, 2 hosts and 3 calls, without expiry, rotation, delegations, widening or liars. Most corrections were found by reasoning about those features, and then confirmed as rows of the table above.
+
+| Draft | Fault | Correction |
+|---|---|---|
+| A claim is stored like a record | The holder's last record outlives the fence by up to L, and hides a lower term's save. | T7; T9's longer gap |
+| | The same across a rotation, where the next epoch never had the fence. | T8 |
+| | A claim of a new generation expires, the old key saves again, and the new key's unsaved record returns. | T7: a claim is a retirement |
+| A host claims, then checks the readers | A new delegation with an outdated list retires the active host and is then rejected, so no one publishes. | T2's lookup |
+| A term has a host ID | A restored host claims the same term again, and its records tie. | T2's nonce |
+| Private renewals always look up, and removals never | A deposed host's removal discloses new entry points. | T6 |
+| Versions below 2^49 get generation 0 | The order is kept, but a master key's private records, from 2^48, would no longer count as retained or as resumable. | T12 |
+| The API's version is the sequence, which a host counts | It would fall at the migration, and after each lapse. | T12 |
+| Any fresh publish repairs a key | A retired key's publish is fresh too, and the lost replicas may have held a removal. | T10, T11 |
+
+The searches then found these in the corrected design:
+
+| Found | Change |
+|---|---|
+| After an eviction, an expired record of a later generation outranks a live removal, and a host takes the expired list. The exhaustive search showed it first, and it was wrongly exempted as bug 43. Seed 10,787 then showed it for a save of the master key. | Rule: the live record binds too (T4). The exemption now covers only the expired record itself. Its price: after a lapse, a liar that shows a retired key's live record can force the owner to widen. |
+| A lookup of 5 seats ended early with two liars. | Rule: only while the key has no read. |
+| A deposed host sends public plaintext, and then restricts the same plaintext without a lookup. | Property: that discloses nothing new. |
+| A rejected call retires a key that had been retired, and worked only after an eviction. | Property: it counts only keys that the host does not know to be retired. |
+| A standby with a newer delegation displaces a fresh record. | Property: that is the documented takeover, so it counts within a generation. A standby after a repair is exempt too, since the fresh record may be lost. |
+
+A first correction let a host that knows no record claim at once, and had replicas refuse such a claim if their record's generation is lower. It passed the model, whose property counted only granted claims, but was wrong: one replica
+without the record would keep the claim as a retirement, and hand it on. The property now counts the signature, and the host always looks up.
+
+**Rejected on paper.**
+
+- *A claim that is granted only if the replica's record is the expected one* saves the lookup of T2. But a thief that publishes faster than a round trip would starve the master key's withdrawal.
+- *Term numbers bounded by the replicas' clocks* stop a huge term, but block every claim after a shared backward step. The generation already ends a theft.
+- *A repair by the last holder, on its word.* A thief gives the same word. Receipts of the lost replicas would need signatures, and prove nothing about a later retirement.
+- *A header flag that carries a wide save into later terms.* An unsaved widening on the survivors defeats it, as in the row `FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE`.
+
+## Costs and limits
+
+**Repair costs availability for changes.** The seats of a wide save and a repair read add up to 17. These are estimates, for independent failures and disjoint groups; shared members make all of them worse. Measure before fixing the number.
+
+| Seats of a wide save | No wide save, 5% silent | No wide save, 20% silent | No repair read, 25% lost |
+|---|---|---|---|
+| Today's save and read | 0.003% | 2.3% | 0.55% |
+| 10 | 0.003% | 3% | 0.16% |
+| 11 | 0.01% | 8% | 0.03% |
+| 12 | 0.09% | 20% | 0.004% |
+
+Renewals, and a public service's claims within a generation, need no wide save. Without T11, T10 is unnecessary, so the two can be built last.
+
+- **With fewer than 5 surviving seats there is no repair.** The owner and a retired key then send the same messages to the same empty disks. So the expected failures of [I-53](bug-I-53-refusals-that-safety-requires.md) that lose all replicas stay.
+  Such a key takes publishes again after 25 minutes, in place of 13 today; its lookups may answer after 13.
+- **A deposed host of a public service sends one more public record,** also after another host has saved a first list. No read returns it, but replicas receive it. That is the price of a renewal without a lookup, and a test shows it.
+- **Evicted retirements** bind no one, as in [bug 43](bug-43-retired-key-works-again.md). A test shows that too.
+- **A granted claim of a new generation retires the older keys,** also if its host then fails. An unsaved record does so today.
+- **[Bug 62](bug-62-concurrent-publish-livelock.md) stays.** Primaries that publish together depose each other, and only the backoff separates them.
+- **Liars** are tolerated by confirmed quorums only, as today. A repair read tolerates none.
+
+## Several active hosts
+
+The design leaves room, without a change at replicas or in lookups. A claim and its store are an atomic read-modify-write: the grants show the newest save, and no save can intervene. So each active host can claim, keep the other hosts'
+unexpired entry points, replace its own, and store. The plaintext needs a random host label per entry point. Entry points already expire singly, so a dead host's drop out. T4 applies to each host's list as it stands.
+
+Each renewal then takes a claim and a store, since the hosts depose each other; that is no `SUPERSEDED`. They share 16 entry points, and should spread their renewals over the lifetime. This is not modeled.
+Many more hosts would need a record per host and a second round trip per lookup.
+
+## Not modeled
+
+- Clock errors and shared steps, the rewind, and changed lifetimes. The margins of S in T7 and T11 are derived by hand: a claim may be dated S ahead, a resumption needs S, and the next publisher may be S behind.
+- A catch-up that counts kept disks, provisional answers, R15 and the timing of R8. `ReplicationModelTest` has them for one version; a fence must be copied by the same rules. A restored replica is modeled as an empty one.
+- The delay and failure of retirement offers, which are assumed to arrive within a tick; the retained flag's inheritance; time closing a gap whose retirements are lost; lookups in such a gap after 13 minutes.
+- Liars together with lost disks, and liars in a catch-up. A forged claim is one that the host ignores; the model has no signatures.
+- Clients' version memory, proxies, `BUSY`, the encoding of readers, and several calls in progress on one router.
+- A process that is resumed twice from one memory snapshot, which has the same term twice.
+- Progress while hosts compete, and the number of datagrams.
