@@ -77,6 +77,7 @@ each decision; [docs](../docs) has the current ones.
 - [Every router knows the hot keys](hot-key-list.md)
 - [A router behind a slow path](slow-paths.md)
 - [Large runs of release 0.1.0](release-0.1.0-figures.md)
+- [Where the time of a call goes](tracing.md)
 - [A simulator that runs out of CPU as real machines do](processor-model.md)
 - [The default bandwidth limit](default-bandwidth.md)
 
