@@ -5,7 +5,8 @@ package net.redwater.netdb.core.wire;
  * and their {@code u8} length follow the message, so a message without fields costs nothing, and its offsets never change.
  */
 public record Envelope(byte[] message, Extensions extensions) {
-    private static final int EXTENDED_FLAG = 0x80;
+    /** The bit of the first byte that is set if fields follow the message. */
+    public static final int EXTENDED_FLAG = 0x80;
 
     /** Separates the fields from the message, or throws {@link MalformedMessageException}. */
     public static Envelope decode(byte[] bytes) {

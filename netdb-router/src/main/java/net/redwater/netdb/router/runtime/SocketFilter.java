@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.wire.DatagramType;
+import net.redwater.netdb.core.wire.Envelope;
 
 /** Compiles a {@link LookupFilter} to classic BPF, which Linux runs before it queues a datagram. It needs no privilege. */
 final class SocketFilter {
@@ -38,6 +39,7 @@ final class SocketFilter {
     private static final int COPY_TO_X = 0x07;
     private static final int ADD_X = 0x0c;
     private static final int MULTIPLY = 0x24;
+    private static final int AND = 0x54;
     private static final int SHIFT_RIGHT = 0x74;
     private static final int JUMP = 0x05;
     private static final int JUMP_IF_EQUAL = 0x15;
@@ -81,8 +83,8 @@ final class SocketFilter {
     }
 
     private void writeProgram(LookupFilter filter) {
-
         writeInstruction(LOAD_BYTE, UDP_HEADER_BYTES);
+        writeInstruction(AND, ~Envelope.EXTENDED_FLAG);
         writeAcceptUnless(JUMP_IF_EQUAL, DatagramType.QUERY.getCode());
         // A shorter datagram fails this load and is discarded, as the router would discard it.
         writeInstruction(LOAD_BYTE, UDP_HEADER_BYTES + LookupFilter.PRIORITY_OFFSET);

@@ -17,6 +17,8 @@ import net.redwater.netdb.core.runtime.LookupFilter;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Envelope;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.router.LoopbackNetwork;
 import net.redwater.netdb.router.config.EndpointText;
 import org.junit.jupiter.api.AfterEach;
@@ -97,7 +99,10 @@ class UdpSocketTest {
 
         List<byte[]> datagrams = List.of(
                 createDatagram(DatagramType.QUERY, Priority.FIRST_ATTEMPT),
+                addField(createDatagram(DatagramType.QUERY, Priority.FIRST_ATTEMPT)),
                 createDatagram(DatagramType.QUERY, Priority.UPKEEP),
+                addField(createDatagram(DatagramType.QUERY, Priority.UPKEEP)),
+                addField(createDatagram(DatagramType.PULL, Priority.FIRST_ATTEMPT)),
                 createDatagram(DatagramType.PULL, Priority.FIRST_ATTEMPT));
 
         for (int passProbability : new int[] {0, 1}) {
@@ -109,7 +114,7 @@ class UdpSocketTest {
             });
 
             boolean lookupDiscarded = passProbability == 0 && preferEpoll && Epoll.isAvailable();
-            for (byte[] expected : datagrams.subList(lookupDiscarded ? 1 : 0, datagrams.size())) {
+            for (byte[] expected : datagrams.subList(lookupDiscarded ? 2 : 0, datagrams.size())) {
                 assertThat(received.take().content()).isEqualTo(expected);
             }
         }
@@ -167,6 +172,10 @@ class UdpSocketTest {
         datagram[0] = (byte) type.getCode();
         datagram[LookupFilter.PRIORITY_OFFSET] = (byte) priority.getCode();
         return datagram;
+    }
+
+    private static byte[] addField(byte[] datagram) {
+        return new Envelope(datagram, Extensions.NONE.withField(200, new byte[] {1})).encode();
     }
 
     private UdpSocket bindSocket(String host) throws IOException {
