@@ -365,8 +365,8 @@ final class AttemptScheduler {
         }
         Optional<OperationResult.Busy> overloadResult = operation.findOverloadResult();
         // Overloaded replicas omit most refusals, so one in a response without a quorum stands for more.
-        boolean busy =
-                overloadResult.isPresent() || response.refusals().stream().anyMatch(refusal -> !refusal.hotKey());
+        boolean busy = overloadResult.isPresent()
+                || response.refusals().stream().anyMatch(refusal -> !refusal.hotKey() && !refusal.isUnsupported());
         if (busy) {
             recordRefusal(attempt);
         }

@@ -39,8 +39,10 @@ final class ReplicaReplies {
             recordReply(attempt, reply.floodfill(), DirectoryReply.decode(reply.payload()));
         }
         for (Response.Refusal refusal : response.refusals()) {
-            DirectoryReply busy = new DirectoryReply.Busy(refusal.retryAfterMillis());
-            putEntry(refusal.floodfill(), new Entry(busy, refusal.hotKey(), attempt.startMillis()));
+            DirectoryReply reply = refusal.isUnsupported()
+                    ? new DirectoryReply.NotReady()
+                    : new DirectoryReply.Busy(refusal.retryAfterMillis());
+            putEntry(refusal.floodfill(), new Entry(reply, refusal.hotKey(), attempt.startMillis()));
         }
     }
 

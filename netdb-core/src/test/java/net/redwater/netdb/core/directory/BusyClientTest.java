@@ -16,6 +16,7 @@ import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.RequestType;
+import net.redwater.netdb.core.wire.UnsupportedMessageException;
 import org.junit.jupiter.api.Test;
 
 class BusyClientTest {
@@ -70,6 +71,33 @@ class BusyClientTest {
 
         assertThat(results).hasSize(100).hasOnlyElementsOfType(OperationResult.Busy.class);
         assertThat(queries.size() / 8).as("attempts").isLessThanOrEqualTo(121);
+    }
+
+    @Test
+    void unsupportedLookupsAreNotBusyAndDelayNoOtherLookup() {
+        List<IncomingRequest> queries = new ArrayList<>();
+        fixture.floodfills
+                .values()
+                .forEach(router -> router.handlerOverrides.put(RequestType.LOOKUP, request -> {
+                    queries.add(request);
+                    throw new UnsupportedMessageException("retired request");
+                }));
+        DirectoryClient client = fixture.clientRouter.factory.createClient("old", fixture.clientRouter);
+        List<OperationResult> results = new ArrayList<>();
+
+        for (int index = 0; index < 100; index++) {
+            client.lookup(new TestRecords("service " + index).service.address(), results::add);
+            fixture.advanceTime(10);
+        }
+        fixture.advanceTime(500);
+        long queriedKeyCount = queries.stream()
+                .map(query -> LookupQuery.decode(query.getPayload()).routingKey())
+                .distinct()
+                .count();
+        fixture.advanceTime(10_000);
+
+        assertThat(queriedKeyCount).as("keys with an attempt").isEqualTo(100);
+        assertThat(results).hasSize(100).hasOnlyElementsOfType(OperationResult.Unavailable.class);
     }
 
     @Test
