@@ -69,6 +69,25 @@ class ProtocolVersionTest {
     }
 
     @Test
+    void simultaneousUpgradeOfALargeTableCausesNoPageDownload() {
+        MembershipCluster cluster = MembershipCluster.start(150, 1);
+        Extensions release = new VersionRange(1, 2).toExtensions();
+        MembershipRouter observer = cluster.getRouter(150);
+        observer.restartAs(release);
+        List<IncomingRequest> pageRequests = new ArrayList<>();
+        cluster.getRouters(0, 150)
+                .forEach(router -> router.observeRequests(pageRequests::add, MembershipMessage.GET_PAGE));
+
+        for (MembershipRouter router : cluster.getRouters(0, 150)) {
+            router.restartAs(release);
+            cluster.advanceTime(100);
+        }
+        cluster.waitUntil(() -> observer.getMembership().getActiveVersion() == 2, 300_000 + SPREAD_MILLIS);
+
+        assertThat(pageRequests.size()).as("page requests").isZero();
+    }
+
+    @Test
     void olderFloodfillsStoreAndServeUnknownFieldsInPagesThatFit() {
         MembershipCluster cluster = MembershipCluster.start(90, 0);
         for (int index = 3; index < 90; index++) {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
@@ -27,6 +28,15 @@ public final class Enrollment {
     private static final long MISSED_LISTING_LEAD_MILLIS =
             SlotSchedule.MIN_LISTING_LEAD_MILLIS - SlotSchedule.SLOT_MILLIS / 2;
 
+    /** A roster of up to this size has so few pages that all of its entries may change together. */
+    private static final int MAX_SMALL_ROSTER_SIZE = 100;
+
+    /**
+     * The mean time between changed entries when all floodfills of a larger roster are upgraded together. The changes between two polls
+     * must fit a sketch, or each poll downloads the rosters of most voters. See journal/protocol-versions.md.
+     */
+    private static final long EXTENSION_CHANGE_INTERVAL_MILLIS = 2000;
+
     private record StoredEntry(boolean optedOut, Member member) {
         static StoredEntry decode(byte[] bytes) {
             ByteReader reader = new ByteReader(bytes);
@@ -46,6 +56,7 @@ public final class Enrollment {
     private @Nullable Endpoint requestedEndpoint;
     private @Nullable Member entry;
     private @Nullable Announcer announcer;
+    private OptionalLong extensionChangeMillis = OptionalLong.empty();
     private int unadmittedProbeCount;
     private long entryId;
     private boolean optedOut;
@@ -142,7 +153,9 @@ public final class Enrollment {
             if (requestedEndpoint != null) {
                 desired = desired.withContact(Contact.of(context.identity(), requestedEndpoint));
             }
-            desired = desired.withExtensions(versions.getOwnExtensions());
+            if (!desired.equals(listed) || !isExtensionChangeDeferred(desired)) {
+                desired = desired.withExtensions(versions.getOwnExtensions());
+            }
             setEntry(desired);
             if (desired.equals(listed)) {
                 unadmittedProbeCount = 0;
@@ -152,6 +165,20 @@ public final class Enrollment {
                 announcer.sendAnnouncement();
             }
         }
+    }
+
+    /** Returns whether the announcement that would change only the extensions of {@code listed} must wait for its random time. */
+    private boolean isExtensionChangeDeferred(Member listed) {
+        Member desired = listed.withExtensions(versions.getOwnExtensions());
+        int rosterSize = local.getRoster().size();
+        if (rosterSize <= MAX_SMALL_ROSTER_SIZE || desired.equals(listed) || desired.equals(entry)) {
+            return false;
+        }
+        if (extensionChangeMillis.isEmpty()) {
+            extensionChangeMillis = OptionalLong.of(context.getMonotonicMillis()
+                    + context.environment().random().nextLong(rosterSize * EXTENSION_CHANGE_INTERVAL_MILLIS));
+        }
+        return context.getMonotonicMillis() < extensionChangeMillis.getAsLong();
     }
 
     /** The entry may have been lost with the disk. Liars gain little by a false time, whose refusal starts a new probation. */
