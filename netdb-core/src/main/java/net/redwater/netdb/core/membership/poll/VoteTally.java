@@ -2,9 +2,11 @@ package net.redwater.netdb.core.membership.poll;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.roster.Digest;
@@ -13,6 +15,7 @@ import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,28 +136,43 @@ final class VoteTally {
         return voterCount;
     }
 
-    /** An entry gets other times only after its removal. The removal comes first, so that an accepted listing overrides it. */
+    /**
+     * An entry gets other times only after its removal, and voters that differ in its extensions still agree on the rest of it. The
+     * implied changes come first, so that an accepted {@code change} overrides them.
+     */
     private Stream<RosterDelta.Change> streamImpliedChanges(RosterDelta.Change change) {
         Member previous = base.findMember(change.position());
-        return previous == null || change.member() == null || previous.hasSameTimes(change.member())
-                ? Stream.of(change)
-                : Stream.of(RosterDelta.Change.createRemoval(change.position()), change);
+        if (change.member() == null || change.member().hasSameTimes(previous)) {
+            return Stream.of(change);
+        }
+        Stream<RosterDelta.Change> listings =
+                Stream.of(removeExtensions(change), change).distinct();
+        return previous == null
+                ? listings
+                : Stream.concat(Stream.of(RosterDelta.Change.createRemoval(change.position())), listings);
+    }
+
+    private static RosterDelta.Change removeExtensions(RosterDelta.Change change) {
+        Member member = change.member();
+        return member == null || member.extensions().isEmpty()
+                ? change
+                : RosterDelta.Change.createListing(member.withExtensions(Extensions.NONE));
     }
 
     private static Outcome decideChanges(
             Map<RosterDelta.Change, Integer> supportCounts, int voterCount, int unknownCount) {
         List<RosterDelta.Change> accepted = new ArrayList<>();
-        int undecidedCount = 0;
+        Set<RosterDelta.Change> undecided = new HashSet<>();
         boolean conclusive = true;
         for (Map.Entry<RosterDelta.Change, Integer> support : supportCounts.entrySet()) {
             if (2 * support.getValue() > voterCount) {
                 accepted.add(support.getKey());
             } else if (2 * (support.getValue() + unknownCount) >= voterCount) {
-                undecidedCount++;
+                undecided.add(removeExtensions(support.getKey()));
                 int opponentCount = voterCount - unknownCount - support.getValue();
                 conclusive &= opponentCount > Math.max(1, voterCount / 6);
             }
         }
-        return new Outcome(RosterDelta.of(accepted), undecidedCount, conclusive);
+        return new Outcome(RosterDelta.of(accepted), undecided.size(), conclusive);
     }
 }

@@ -16,6 +16,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.VersionRange;
 import org.junit.jupiter.api.Test;
 
 class VoteTallyTest {
@@ -51,6 +52,36 @@ class VoteTallyTest {
         addVotes(2, removal);
         addVotes(5, RosterDelta.Change.createListing(moved));
         assertThat(tally.countVotes().accepted().changes()).isEmpty();
+    }
+
+    @Test
+    void votersThatDifferOnlyInTheExtensionsOfAnEntrySupportItsListing() {
+        Member member = new Member(createFloodfill(3), 60_000);
+        addVotes(1);
+        addVotes(1, createListing(member, new VersionRange(1, 2)));
+        addVotes(1, createListing(member, new VersionRange(2, 3)));
+        assertThat(tally.countVotes().accepted().changes()).containsExactly(RosterDelta.Change.createListing(member));
+    }
+
+    @Test
+    void majorityForAnEntryKeepsItsExtensions() {
+        Member member = new Member(createFloodfill(3), 60_000);
+        RosterDelta.Change upgraded = createListing(member, new VersionRange(1, 2));
+        addVotes(1, upgraded);
+        addVotes(1, upgraded, removal);
+        addVotes(1, RosterDelta.Change.createListing(member));
+        assertThat(tally.countVotes().accepted().changes()).containsExactly(upgraded);
+    }
+
+    @Test
+    void tieOnAnEntryWithExtensionsCountsOnce() {
+        addVotes(2);
+        addVotes(2, createListing(new Member(createFloodfill(3), 60_000), new VersionRange(1, 2)));
+        assertThat(tally.countVotes().undecidedCount()).isEqualTo(1);
+    }
+
+    private static RosterDelta.Change createListing(Member member, VersionRange versions) {
+        return RosterDelta.Change.createListing(member.withExtensions(versions.toExtensions()));
     }
 
     private void addVotes(int voteCount, RosterDelta.Change... changes) {
