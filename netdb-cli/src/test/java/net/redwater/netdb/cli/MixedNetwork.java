@@ -36,7 +36,7 @@ final class MixedNetwork implements AutoCloseable {
     static final class Node {
         final RecordKey key;
         final ApiClient api;
-        private final Path directory;
+        final Path directory;
         private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
         private NetdbProcess process;
 

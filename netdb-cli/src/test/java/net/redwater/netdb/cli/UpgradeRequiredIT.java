@@ -32,6 +32,9 @@ final class UpgradeRequiredIT {
             JsonNode result = oldRouter.api.lookupRecord(network.floodfills.get(0).key, null, CallTimeout.DEFAULT);
             assertThat(result.get("status").asText()).isEqualTo("UNAVAILABLE");
             assertThat(result.get("message").asText()).contains("upgrade required");
+            assertThat(NetdbProcess.runCommand("sample", "--data-dir", oldRouter.directory)
+                            .stdout())
+                    .contains("upgrade required");
             network.relays.get(1).waitUntilHealthy();
         }
     }

@@ -15,7 +15,10 @@ final class TimeoutCause {
                 || context.admission().isOverloaded()
                 || Math.round(context.tunnels().getRefusedBuildCount()) > 0;
         String latency = PathDelay.describeLatency(context.admission().getPathDelayMillis());
-        if (overloaded) {
+        String incompatibility = context.membership().findIncompatibility();
+        if (incompatibility != null) {
+            return new OperationResult.Unavailable(incompatibility);
+        } else if (overloaded) {
             return OperationResult.Busy.DEFAULT;
         } else if (latency != null) {
             return new OperationResult.Unavailable(latency);
