@@ -115,7 +115,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 environment,
                 network,
                 identity,
-                new QueryBudget(environment, directChannel),
+                new QueryBudget(environment, clock::getRunningMillis, directChannel),
                 admission,
                 budget,
                 cache,

@@ -3,8 +3,10 @@ package net.redwater.netdb.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.runtime.Counter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +55,24 @@ class LargeTableTest {
                 router -> assertThat(router.getMembership().findProblem()).isNull());
 
         cluster.waitForAgreement(TABLE_SIZE - crashedCount, 30_000);
+    }
+
+    /** A forward step passes for a suspend, which advances the monotonic clock. */
+    @Test
+    void clockStepsDoNotRefillTheBudget() {
+        MembershipRouter router = cluster.getRouter(0);
+        Counter sentQueries =
+                router.getHost().getEnvironment().metrics().getCounter(Exchange.MEMBERSHIP_QUERY_COUNTER, "");
+        cluster.getRouters(110, TABLE_SIZE).forEach(MembershipRouter::crash);
+        cluster.advanceTime(10_000);
+        long initialCount = sentQueries.getValue();
+
+        for (int step = 1; step <= 10; step++) {
+            router.getHost().setClockOffsetMillis(step * 3_600_000L);
+            cluster.advanceTime(999);
+        }
+
+        assertThat(sentQueries.getValue() - initialCount).isBetween(200L, 300L);
     }
 
     @Test

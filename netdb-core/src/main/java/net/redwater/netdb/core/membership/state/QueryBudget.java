@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.DirectChannel;
@@ -100,6 +101,7 @@ public final class QueryBudget implements Channel {
     }
 
     private final Environment environment;
+    private final LongSupplier runningMillis;
     private final DirectChannel channel;
     private final LeakyBucket recentQueries;
     private final LeakyBucket recentDeferrableQueries;
@@ -108,11 +110,13 @@ public final class QueryBudget implements Channel {
     private Cancellable timer = Cancellable.NONE;
     private double virtualTime;
 
-    public QueryBudget(Environment environment, DirectChannel channel) {
+    /** {@code runningMillis} omits suspends, for which a step of the system clock can pass. */
+    public QueryBudget(Environment environment, LongSupplier runningMillis, DirectChannel channel) {
+        this.runningMillis = runningMillis;
         this.environment = environment;
         this.channel = channel;
-        recentQueries = new LeakyBucket(QUERIES_PER_MILLISECOND, getNowMillis());
-        recentDeferrableQueries = new LeakyBucket(DEFERRABLE_QUERIES_PER_MILLISECOND, getNowMillis());
+        recentQueries = new LeakyBucket(QUERIES_PER_MILLISECOND, runningMillis.getAsLong());
+        recentDeferrableQueries = new LeakyBucket(DEFERRABLE_QUERIES_PER_MILLISECOND, runningMillis.getAsLong());
     }
 
     public void setModeSupplier(Supplier<Mode> supplier) {
@@ -159,7 +163,7 @@ public final class QueryBudget implements Channel {
         boolean overloaded = mode.get() == Mode.LARGE_TABLE_OVERLOADED;
         for (ClassQueue queue = selectQueue(overloaded); queue != null; queue = selectQueue(overloaded)) {
             Submission submission = queue.submissions.element();
-            long nowMillis = getNowMillis();
+            long nowMillis = runningMillis.getAsLong();
             if (!recentQueries.addWithinCapacity(submission.queryCount, queue.getCapacity(), nowMillis)) {
                 double excess = recentQueries.getLevel(nowMillis) + submission.queryCount - queue.getCapacity();
                 timer = environment
@@ -174,10 +178,11 @@ public final class QueryBudget implements Channel {
             queue.queryCount -= submission.queryCount;
             virtualTime = Math.max(virtualTime, queue.virtualTime);
             queue.virtualTime += (double) submission.queryCount / queue.queryClass.getWeight();
+            long sendMillis = getNowMillis();
             submission.exchange = channel.send(
                     submission.request,
                     queryCount -> tryAcquireExtraQueries(submission.queue, queryCount),
-                    response -> submission.listener.handleResponse(response, nowMillis));
+                    response -> submission.listener.handleResponse(response, sendMillis));
         }
         if (selectQueue(false) != null) {
             timer = environment
@@ -187,7 +192,8 @@ public final class QueryBudget implements Channel {
     }
 
     private @Nullable ClassQueue selectQueue(boolean overloaded) {
-        boolean deferring = overloaded && recentDeferrableQueries.getLevel(getNowMillis()) >= DEFERRABLE_BURST_COUNT;
+        boolean deferring =
+                overloaded && recentDeferrableQueries.getLevel(runningMillis.getAsLong()) >= DEFERRABLE_BURST_COUNT;
         ClassQueue selected = null;
         for (ClassQueue queue : queues.values()) {
             if (!queue.submissions.isEmpty()
@@ -206,7 +212,7 @@ public final class QueryBudget implements Channel {
             case SUSPECT, FINAL_PROBE, RECHECK -> mode.get() == Mode.SMALL_TABLE && selectQueue(false) == null;
             default -> selectQueue(false) == null;
         };
-        return allowed && recentQueries.addWithinCapacity(queryCount, queue.getCapacity(), getNowMillis());
+        return allowed && recentQueries.addWithinCapacity(queryCount, queue.getCapacity(), runningMillis.getAsLong());
     }
 
     private long getNowMillis() {
