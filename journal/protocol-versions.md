@@ -68,3 +68,36 @@ are most of 15 peers in 1.7% of the polls. Three in a row would not work either,
 `RollingUpgradeIT` restarts 5 floodfills and 5 relays 16 times: up to activation, back below it, and to the end.
 
 On 3 cores it took 114 s with 2,094 calls, 119 s with 2,278 and, beside 3 busy loops, 133 s with 1,960. No call failed.
+
+## Independent check
+
+**A joint upgrade.** Each upgrade changes an entry, which every floodfill probes. At 17 changes a second no two rosters were alike, and each poll downloaded those of most voters,
+page by page. A restarted floodfill's first poll then waited for the query budget. The table shows the worst 20 s of one run each, with only the membership protocol, 50 plain routers and unlimited bandwidth.
+
+| Floodfills, and the time in which all restart | Observed for | Bytes a second, per floodfill | Not serving |
+|---|---|---|---|
+| 1,000 in 60 s, without an upgrade | 300 s | 429 | 0.3% |
+| 1,000 in 60 s, announced at once | 140 s, still rising | 42,768 | 33% |
+| 1,000 in 600 s, announced at once | 160 s | 3,293 | 0.9% |
+| **1,000 in 60 s, announced within 2 s per entry** | 300 s | 1,195 | 0.5% |
+| **2,500 in 60 s, the same** | 160 s | 988 | 0.5% |
+
+The cost is that a roster of 2,500 shows an upgrade or a downgrade up to 83 minutes later. Many address changes at once are not spread, since they cannot wait.
+
+**Other faults, all fixed.**
+
+- Votes for one new entry with different fields were counted apart, so a new router with one lying seed left out floodfills that both honest seeds listed. Running `BootstrapTest` with `SUPPORTED` raised to 2 found it.
+- The socket filter passed queries with datagram fields, so this release could not have shed a later one's lookups. It now masks the flag.
+- Calls took UNSUPPORTED for overload: 9 of 100 lookups made an attempt within 0.5 s of the last call. Now all do, and they end `UNAVAILABLE`.
+- `netdb sample` on a router that is too old blamed the lack of a table.
+
+**On real processes.** No answer was wrong.
+
+| Case | Result |
+|---|---|
+| 3 founders, 2 admitted volunteers and 3 relays of each of the four releases, with registered services; two were killed | Every router found all 16 or 17 records. Roles and registrations were kept. |
+| `e02cbef9` beside this release, 1,044 calls | They share floodfills but no tunnels. A router with too few relays of its release says "no tunnel could be built". |
+| 4 of 7 floodfills drop version 1, which 2 others and a relay need | Those refused their calls. The 2 were removed, and returned after their upgrade. None of a newer router's 1,170 calls failed. |
+| A changed stored time in `state.db` | Its checksum deletes the row. The fuzz test's "set back by 104453604629 s" arises only because it edits rows after that check. |
+
+**Not fixed.** A floodfill that crashes while its changed entry spreads is removed up to 40 s later, because a new entry restarts the removal delay.
