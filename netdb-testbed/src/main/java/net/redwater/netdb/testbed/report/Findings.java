@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.report;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Counts findings of each kind, and describes the earliest few, which tend to show the cause. */
+@JsonIgnoreProperties("violations") // Only the process that has checked a history uses them.
 public final class Findings {
     static final int MAX_EXAMPLES = 10;
     private static final int MAX_RETAINED_VIOLATIONS = 10_000;

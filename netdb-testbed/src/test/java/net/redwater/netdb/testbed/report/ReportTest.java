@@ -168,6 +168,7 @@ class ReportTest {
             addHostLoad(part, hostIndex);
             addHostLoad(expected, hostIndex);
             expected.hosts().addAll(part.hosts());
+            part.findings().retainViolation(new Violation(FindingKind.PROMISE_3, 0, null));
             Path file = directory.resolve("part" + hostIndex);
             part.write(file);
             assertThat(Files.size(file)).isLessThan(64 * 1024);
