@@ -218,13 +218,7 @@ final class QuerySender {
             Query query = getFirstQuery(mask);
             probeMask |= query.peer.isProbeDue(nowMillis) ? query.getTargetBit() : 0;
         }
-        boolean omitsSurplus =
-                relayFlow != null && relayFlow.lowRedundancy && countReplies() == 0 && (sentMask & avoidedMask) == 0;
-        for (int mask = sentMask; mask != 0; mask &= mask - 1) {
-            omitsSurplus &= getFirstQuery(mask).peer.isMeasured();
-        }
-        int extraMask = probeMask
-                | selectSpares(rules, omitsSurplus ? 0 : 1, expectedMask, resolvedMask & ~sentMask & ~avoidedMask);
+        int extraMask = probeMask | selectSpares(rules, 1, expectedMask, resolvedMask & ~sentMask & ~avoidedMask);
         if (extraMask != 0
                 && extraQueryLimit.test(Integer.bitCount(extraMask))
                 && budget.tryAcquireFromSlack(DATAGRAMS_PER_QUERY * Integer.bitCount(extraMask))) {

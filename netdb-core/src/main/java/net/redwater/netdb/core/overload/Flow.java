@@ -12,9 +12,6 @@ public final class Flow {
     private final long sourceId;
     private final Endpoint source;
 
-    /** Whether the latest request of this tunnel has low redundancy. */
-    public boolean lowRedundancy;
-
     Flow(Share share, long key, long sourceId, Endpoint source) {
         this.share = share;
         this.key = key;

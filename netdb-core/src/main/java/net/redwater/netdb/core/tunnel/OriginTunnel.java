@@ -246,7 +246,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             Cell.Redundancy redundancy =
                     frame.type() == FrameType.MESSAGE && getRoundTripQuantiles().min() >= MIN_HIGH_REDUNDANCY_QUANTILE
                             ? Cell.Redundancy.HIGH
-                            : getRoundTripQuantiles().max() <= 0.25 ? Cell.Redundancy.LOW : Cell.Redundancy.STANDARD;
+                            : Cell.Redundancy.STANDARD;
             link.sendCell(new Cell(lastSequence, role, redundancy, cipher.sealFrame(lastSequence, frame)));
         }
     }

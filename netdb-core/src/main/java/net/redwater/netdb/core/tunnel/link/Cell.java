@@ -4,8 +4,6 @@ package net.redwater.netdb.core.tunnel.link;
 public record Cell(int sequence, Role role, Redundancy redundancy, byte[] body) {
     /** How much of their redundancy budgets links spend on a cell. The origin chooses it, and answers repeat it. */
     public enum Redundancy {
-        /** For the fastest tunnels, whose last relay sends no surplus query to start with. */
-        LOW,
         STANDARD,
         /** For the tunnels that are slow enough for one repair to reach the tail of lookups. */
         HIGH

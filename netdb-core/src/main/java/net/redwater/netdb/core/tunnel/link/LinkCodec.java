@@ -22,7 +22,6 @@ final class LinkCodec {
     private static final int TAG_BYTES = 8;
     private static final int FLAG_BIT = 0x80;
     private static final int HIGH_REDUNDANCY_BIT = 0x40;
-    private static final int LOW_REDUNDANCY_BIT = 0x20;
     private static final Cell.Role[] ROLES = Cell.Role.values();
 
     private static final int HEADER_BYTES = LinkId.PREFIX_BYTES + Long.BYTES + 3;
@@ -70,7 +69,7 @@ final class LinkCodec {
         ByteReader reader = new ByteReader(datagram).skip(LinkId.PREFIX_BYTES);
         long header = reader.readLong() ^ receiveKeys.acknowledgmentMask();
         int flags = (int) (header >>> 32) & 0xff;
-        int roleCode = flags & ~FLAG_BIT & ~HIGH_REDUNDANCY_BIT & ~LOW_REDUNDANCY_BIT;
+        int roleCode = flags & ~FLAG_BIT & ~HIGH_REDUNDANCY_BIT;
         boolean hasCell = type == DatagramType.CELL;
         int sequence = hasCell ? readU24(reader) ^ receiveKeys.sequenceMask() : 0;
         byte[] body = readTaggedBody(crypto, receiveKeys.tagKey(), datagram, reader.getPosition());
@@ -80,9 +79,8 @@ final class LinkCodec {
         if (roleCode >= ROLES.length) {
             throw new MalformedMessageException("cell role is " + roleCode + ", expected less than " + ROLES.length);
         }
-        Cell.Redundancy redundancy = (flags & HIGH_REDUNDANCY_BIT) == 0
-                ? (flags & LOW_REDUNDANCY_BIT) != 0 ? Cell.Redundancy.LOW : Cell.Redundancy.STANDARD
-                : Cell.Redundancy.HIGH;
+        Cell.Redundancy redundancy =
+                (flags & HIGH_REDUNDANCY_BIT) == 0 ? Cell.Redundancy.STANDARD : Cell.Redundancy.HIGH;
         return new LinkPacket(
                 type,
                 new Acknowledgment((int) (header >>> 40), (int) header),
@@ -112,9 +110,7 @@ final class LinkCodec {
     }
 
     private static int encodeFlags(Cell cell) {
-        return cell.role().code
-                | (cell.redundancy() == Cell.Redundancy.HIGH ? HIGH_REDUNDANCY_BIT : 0)
-                | (cell.redundancy() == Cell.Redundancy.LOW ? LOW_REDUNDANCY_BIT : 0);
+        return cell.role().code | (cell.redundancy() == Cell.Redundancy.HIGH ? HIGH_REDUNDANCY_BIT : 0);
     }
 
     private static int readU24(ByteReader reader) {

@@ -51,7 +51,6 @@ final class TerminatingTunnel extends EstablishedTunnel {
             sendFrame(Frame.createUnsupported(frame.messageId()));
         } else if (frame.type() == FrameType.MESSAGE) {
             redundancy = cell.redundancy();
-            flow.lowRedundancy = redundancy == Cell.Redundancy.LOW;
             byte[] request = service.getReassembler().addFragment(tunnelNumber, frame);
             if (request != null && service.admitRequest(flow, request)) {
                 executeRequest(frame.messageId(), frame.delayMillis(), request);
