@@ -24,7 +24,33 @@ differences under 5 ms are noise. *Slow* and *fast* are the slowest and the fast
 | The row before, graded by the ratio to the pool's mean instead of the rank | 682 | 26.2 | 6,842 |
 
 Only the preferred witnesses are free. Every other variant trades about 15 ms of the p99 for one datagram, or less, and none of them brings both figures within their targets
-of 675 ms and 26. So we kept the two that need no grade in the fan-out.
+of 675 ms and 26. So we kept the two that need no grade in the fan-out. The closest alternative, without a surplus on fast tunnels, is the commit
+"Try omitting the surplus query on the fastest tunnel".
+
+## Result
+
+`peak.toml` with seeds 101, 102 and 103, which were not used for tuning. No call failed.
+
+| Code | p50, ms | p99, ms | Datagrams | Bytes |
+|---|---|---|---|---|
+| Before | 467, 466, 471 | 738, 748, 755 | 26.4, 26.4, 26.6 | 6,688; 6,633; 6,757 |
+| This page and [the next](slow-tunnel-routes.md), with 4 tunnels and none avoided | 474, 472, 475 | 719, 723, 734 | 26.3, 26.4, 26.5 | 7,040; 6,997; 7,085 |
+| **All changes, `4cb9fccf`** | 447, 449, 451 | **682, 690, 699** | 26.4, 26.5, 26.6 | 7,072; 7,021; 7,098 |
+
+The targets of 675 ms, 26 datagrams and 7,000 bytes are all **missed**, by up to 3.6%, 2.3% and 1.4%. This is what remains, in ms over the three seeds:
+
+| Part | Median lookup | Slowest 1% |
+|---|---|---|
+| Link delays | 347 to 350 | 443 to 456 |
+| The rest of the quorum | 92 to 93 | 109 to 149 |
+| Repaired cells | 1 | 109 to 116 |
+| Further attempts, mostly after silence | 0 | 40 to 47 |
+| Proxies | 3 to 4 | 9 to 36 |
+| Timeouts in the fan-out | 0 | 9 to 20 |
+| Waiting for a tunnel | 0 | 8 to 11 |
+| All | 448 to 451 | 774 to 788 |
+
+Repaired cells are still the largest excess. Responses with a record and the three faster tunnels have no duplicates, and the byte target has no room for them.
 
 ## Which quantiles
 

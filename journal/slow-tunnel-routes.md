@@ -34,7 +34,7 @@ publishes in `surge.toml`, against 195 before. That was wrong: the bounded varia
 
 ## All changes under load and faults
 
-These compare the three pages' changes together with the code before them. No run had a violation.
+These compare the three pages' changes together with the code before them, shortly before the final commit. No run had a violation.
 
 | Scenario | Failed lookups | Failed publishes | p99, ms | Datagrams | Bytes |
 |---|---|---|---|---|---|
@@ -44,6 +44,8 @@ These compare the three pages' changes together with the code before them. No ru
 | `unreliable-relays.toml` * | 0 | 0 | 1,434 → 1,312 | 40.9 → 42.6 | 12,898 → 13,730 |
 | *Half* after the crash * | 0 | 0 | 1,418 → 1,374 | 30.1 → 30.8 | 7,299 → 7,848 |
 | `thousand-hosts.toml` at a quarter, seed 11 * | 0 | 0 | 854 → 797 | 26.8 → 27.1 | 6,654 → 7,118 |
+
+On the final commit, `4cb9fccf`, seed 11 of `surge.toml` fails 115,495 lookups and 191 publishes, and `surge-small.toml` 62,933 and 287. So these counts vary widely with timing.
 
 In the rows marked *, the later run also has the lookup before each publish, which scenarios lacked before. Seed 11 of `surge.toml` saved as many publishes as before, 2,106 against
 2,112. At a quarter of `thousand-hosts.toml`, the busiest floodfill rose from 171 to 207 KB/s. That scenario did not run at its full size, where two proxies had once failed.

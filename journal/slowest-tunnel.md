@@ -45,7 +45,7 @@ that on real machines.
 | *Half* for 40 s, with 13% more lookups on the top key | 482 → 461 | 794 → **755** | 25.8 → 25.9 | 6,825 → 6,824 |
 | *Half* for 20 s after a tenth of the routers crash | 484 → 468 | 1,418 → 1,414 | 30.1 → 30.5 | 7,299 → 7,361 |
 
-An idle client sends a quarter more probes and builds.
+Together with the other changes, it takes [35 ms](graded-redundancy.md#result) off the p99 of `peak.toml`. An idle client sends a quarter more probes and builds.
 
 ## What failed
 
