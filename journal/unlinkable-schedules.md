@@ -46,7 +46,7 @@ An outage of D seconds makes a service overdue if it covers the rest of its rene
 |---|---|
 | A restored router replaced the record of its later run | A direct lookup must find the stored stamp. Its replicas see the start, as they did before. |
 | The detection of a restored directory compared the record's version | Each restart publishes a run marker, an empty router record under a derived key, once. It costs what the router's record did. |
-| The detection of a second process with the same identity | Unchanged if their records differ. Two firewalled copies are detected only after the next renewal. |
+| The detection of a second process with the same identity | Unchanged if their records differ. A router without an endpoint looks the run marker up too. |
 | A renewal's priority under overload | It is restored from the row. |
 
 ## Results
@@ -58,9 +58,25 @@ An outage of D seconds makes a service overdue if it covers the rest of its rene
 
 A wrong guess: that the correction of a tolerated clock error moves the wall time, and so republishes every record. It does not, and neither does a rotation (R3).
 
+## An independent check on real processes
+
+Networks had 4 or 5 floodfills. With lifetimes of 165 s and 330 s, an observer read the records of 8 hosts, each with 5 public, private or delegated services, for 8 minutes. Six hosts had
+14 restarts (SIGTERM, SIGKILL, a new port, 13 s before a renewal window, a floodfill) and 3 pauses. All 90 of their services' intervals were within the regular 135 to 150 s, and all 1,800 lookups found a record.
+Data directories of `e02cbef9` kept their registrations, options and restrictions through an upgrade, a downgrade and a second upgrade. The check found no further link, and five regressions:
+
+| Regression | Cause | Fix |
+|---|---|---|
+| A router without services published its new port after 85 s, and after over 100 s at the next start | The row of an unregistered service counted as overdue until one later run lasted 68 minutes | Unregistering clears the row's due time. Any ended hosting deletes the row after a lifetime. Deleting it at once would keep a publication from resuming a registration's schedule. |
+| A router that published a service at its first start had no record for up to 5.5 minutes, so its entry point was unusable | The first record was both backdated and deferred | It is only backdated. |
+| After the restore of a young backup, a withdrawn and an updated service were listed as `SAVED`, and not republished | Nothing contradicted the stored save | A run marker above the version on the disk discards all stored saves. The router's record waits for that lookup, and then for its delay. |
+| After all floodfills had lost their records, the restarted host listed `SAVED` and was healthy | Likewise | The vote *records lost* discards them too. |
+| Two firewalled copies of an identity were not reported | Their records are equal | See the table above. |
+
+A lookup of each service after a start would cover more, but shows the start to its replicas. So a key that another host has retired during the outage is listed as `SAVED` until its renewal, as on a running host.
+
 ## What remains
 
-- A restored save is trusted until its renewal. If the backup is under 10 minutes old, and the lost run has shortened or withdrawn the record, the service is dark until then.
+- A restored save is trusted until its renewal if no later run marker is found: the backup is a snapshot of the last run, or the lookup fails. If it is under 10 minutes old, and that run has shortened or withdrawn the record, the service is dark until then.
 - Services that lapse together return together. [The threat model](../docs/threat-model.md#linking-a-service-to-its-host) lists the rest.
 - The first start after an upgrade has no rows, and publishes all services at once. The router's record then waits.
 - A relay's start is visible to anyone who pings it. Only a service that stays on its schedule is safe from that observer.

@@ -6,6 +6,7 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.node.RunMarker;
 import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
@@ -19,7 +20,7 @@ import org.slf4j.Logger;
 
 /**
  * Detects another process with this router's identity, by looking the router's own record up now and then. A version above the
- * one that this process has saved is another's. Used only on the loop.
+ * one that this process has saved is another's. Two processes without an endpoint have equal records, so those compare the run marker too. Used only on the loop.
  */
 final class DuplicateDetector implements Interceptors {
     private static final Logger LOG = AsyncLogger.getLogger(DuplicateDetector.class);
@@ -34,6 +35,9 @@ final class DuplicateDetector implements Interceptors {
     private long publishCount;
     private long savedVersion = UNKNOWN_VERSION;
     private OperationResult.@Nullable Found foreignRecord;
+
+    /** 0 after a first start, which publishes no marker. */
+    private long savedMarkerVersion;
 
     /** {@code publishObserver} also follows each publish of the router's own record. */
     DuplicateDetector(Environment environment, PublishObserver publishObserver) {
@@ -65,17 +69,37 @@ final class DuplicateDetector implements Interceptors {
         publishObserver.callback().accept(new OperationResult.Saved(record, true));
     }
 
-    void scheduleLookup(RouterNode node) {
+    /** Returns the observer for each publish of this process's run marker. */
+    PublishObserver createRunMarkerObserver() {
+        savedMarkerVersion = UNKNOWN_VERSION;
+        return new PublishObserver(record -> {}, result -> {
+            if (result instanceof OperationResult.Saved saved) {
+                savedMarkerVersion = saved.record().getHeader().version();
+            }
+        });
+    }
+
+    void scheduleLookup(RouterNode node, RunMarker runMarker) {
         scheduler.schedule(
                 backoff.generateDelayMillis(),
                 () -> node.lookupOwnRecord(result -> {
-                    if (result instanceof OperationResult.Found found
-                            && found.record().getHeader().version() > savedVersion) {
-                        foreignRecord = found;
-                        findProblem().ifPresent(LOG::warn);
+                    if (!detectForeignRecord(result, savedVersion)
+                            && result instanceof OperationResult.Found found
+                            && ((RouterRecord) found.body()).endpoint() == null) {
+                        runMarker.lookupRecord(marker -> detectForeignRecord(marker, savedMarkerVersion));
                     }
-                    scheduleLookup(node);
+                    scheduleLookup(node, runMarker);
                 }));
+    }
+
+    private boolean detectForeignRecord(OperationResult result, long ownVersion) {
+        if (result instanceof OperationResult.Found found
+                && found.record().getHeader().version() > ownVersion) {
+            foreignRecord = found;
+            findProblem().ifPresent(LOG::warn);
+            return true;
+        }
+        return false;
     }
 
     Optional<String> findProblem() {

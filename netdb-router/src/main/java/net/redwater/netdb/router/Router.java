@@ -14,6 +14,7 @@ import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.node.RunMarker;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
@@ -126,13 +127,16 @@ public final class Router implements AutoCloseable {
                 options.handlePreviousRecord(result);
             });
         }
+        RunMarker runMarker = node.createRunMarker();
+        if (!resources.isFirstStart()) {
+            runMarker.replaceRecord(
+                    resources::handlePreviousRunMarker,
+                    resources.createRunMarkerObserver().andThen(duplicateDetector.createRunMarkerObserver()));
+        }
         node.start(resources.isFirstStart());
         services.start();
-        if (!resources.isFirstStart()) {
-            node.replaceRunMarker(resources::handlePreviousRunMarker, resources.createRunMarkerObserver());
-        }
         sampler.start();
-        duplicateDetector.scheduleLookup(node);
+        duplicateDetector.scheduleLookup(node, runMarker);
     }
 
     /**

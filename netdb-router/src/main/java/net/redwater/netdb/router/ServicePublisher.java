@@ -215,6 +215,14 @@ final class ServicePublisher {
         });
     }
 
+    /** Like {@link #close}, for a key that leaves this router. Its schedule would defer the router's record after a restart. */
+    void closePermanently() {
+        if (publisher != null) {
+            publisher.clearDueTime();
+        }
+        close();
+    }
+
     void close() {
         closed = true;
         ownershipRetry.cancel();

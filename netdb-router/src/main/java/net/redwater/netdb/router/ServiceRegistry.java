@@ -122,7 +122,7 @@ public final class ServiceRegistry {
                                 call.finishWhenDurable(() -> callback.accept(() -> false));
                                 return;
                             }
-                            registration.publisher.close();
+                            registration.publisher.closePermanently();
                             store.delete(
                                     registration.row.service(),
                                     durable -> call.finishIfDurable(durable, () -> callback.accept(() -> true)));
@@ -309,7 +309,7 @@ public final class ServiceRegistry {
                             ? Optional.empty()
                             : findConflict(existing).or(this::findUnverifiedRejection));
             if (failure.isEmpty() && existing != null && !sameKey) {
-                existing.publisher.close();
+                existing.publisher.closePermanently();
             }
             failure.or(registration.publisher::acquireOwnership).ifPresentOrElse(change::handleResult, () -> {
                 store.put(row, change.addWrite());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.storage.DatabaseFiles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,32 +86,95 @@ class RestartScheduleTest {
 
     @Test
     void restoreIsReportedAlthoughTheLaterRunKeptTheRoutersRecord() throws IOException {
-        Path dataDirectory = directory.resolve("restored");
         long version;
         try (Router router = network.startRouter("restored")) {
             registerService(router, "first.key");
             version = lookUpVersion(router);
         }
-        Map<Path, byte[]> backup = new HashMap<>();
-        try (Stream<Path> files = Files.list(dataDirectory)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                backup.put(file, Files.readAllBytes(file));
-            }
-        }
+        Map<String, byte[]> backup = readDataDirectory("restored");
         try (Router router = network.startRouter("restored")) {
             registerService(router, "second.key");
             assertThat(lookUpVersion(router)).isEqualTo(version);
         }
 
-        for (Map.Entry<Path, byte[]> file : backup.entrySet()) {
-            Files.write(file.getKey(), file.getValue());
-        }
+        writeDataDirectory("restored", backup);
 
         try (Router router = network.startRouter("restored")) {
             LoopbackNetwork.waitUntil(
                     "the loss is reported",
                     () -> router.getStatus().join().problems().stream()
                             .anyMatch(problem -> problem.contains("lost or reverted")));
+        }
+    }
+
+    @Test
+    void restoredRouterRepublishesAServiceThatTheLaterRunHasWithdrawn() throws IOException {
+        ServiceIdentity service = ServiceKeyFile.create(directory.resolve("withdrawn.key"));
+        try (Router router = network.startRouter("withdrawing")) {
+            assertThat(router.getServices().register(service, RECORD).join()).isInstanceOf(PublishResult.Saved.class);
+        }
+        Map<String, byte[]> backup = readDataDirectory("withdrawing");
+        try (Router router = network.startRouter("withdrawing")) {
+            assertThat(router.getServices().unregister(service.address()).join())
+                    .containsInstanceOf(PublishResult.Saved.class);
+        }
+
+        writeDataDirectory("withdrawing", backup);
+
+        network.startRouter("withdrawing");
+        try (Client client = network.getFounders().get(0).createClient("reader")) {
+            LoopbackNetwork.waitForResult(
+                    "the registered service is found",
+                    () -> client.lookup(service.address()),
+                    result -> result instanceof LookupResult.Found);
+        }
+    }
+
+    @Test
+    void secondProcessWithAnEqualRecordIsReported() throws IOException {
+        try (Router router = network.startRouter("original")) {
+            assertThat(router.getOptions().replace(Map.of()).join()).isInstanceOf(PublishResult.Saved.class);
+            // A registration is durable, and so is the schedule of the router's record, which was written before it.
+            registerService(router, "original.key");
+            writeDataDirectory("copy", readDataDirectory("original"));
+
+            network.startRouter("copy");
+
+            LoopbackNetwork.waitUntil(
+                    "the copy is reported",
+                    () -> router.getStatus().join().problems().stream()
+                            .anyMatch(problem -> problem.contains("uses this identity.key")));
+        }
+    }
+
+    @Test
+    void onlyARegisteredServiceKeepsItsDueTime() throws IOException, SQLException {
+        ServiceIdentity service = ServiceKeyFile.create(directory.resolve("unregistered.key"));
+        try (Router router = network.startRouter("unregistering")) {
+            registerService(router, "remaining.key");
+            assertThat(router.getServices().register(service, RECORD).join()).isInstanceOf(PublishResult.Saved.class);
+            router.getServices().unregisterWithoutWithdrawal(service.address()).join();
+        }
+
+        assertThat(DatabaseFiles.countSchedulesWithDueTime(directory.resolve("unregistering/state.db")))
+                .isOne();
+    }
+
+    private static Map<String, byte[]> readDataDirectory(String name) throws IOException {
+        Map<String, byte[]> contents = new HashMap<>();
+        try (Stream<Path> files = Files.list(directory.resolve(name))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(file.getFileName().toString(), Files.readAllBytes(file));
+            }
+        }
+        return contents;
+    }
+
+    private static void writeDataDirectory(String name, Map<String, byte[]> contents) throws IOException {
+        Path dataDirectory = Files.createDirectories(directory.resolve(name));
+        for (Map.Entry<String, byte[]> file : contents.entrySet()) {
+            Path path = Files.write(dataDirectory.resolve(file.getKey()), file.getValue());
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
         }
     }
 

@@ -91,6 +91,16 @@ public final class ClientFactory {
                 record -> {});
     }
 
+    /** Returns whether an earlier process has stored the schedule of a service. */
+    public boolean hasStoredServiceSchedule() {
+        return hostedServices.getScheduleStore().hasLoadedServiceRow();
+    }
+
+    /** States that the replicas may not hold the saves of earlier processes. Each of those records is published within the delay of a repair. */
+    public void discardStoredSchedules() {
+        hostedServices.getScheduleStore().discardLoadedPayloads();
+    }
+
     /** Returns whether some identity's lookups of further keys fail, because it has used its share of the memory of versions. */
     public boolean isVersionMemoryFull() {
         return versionMemory.isFull();

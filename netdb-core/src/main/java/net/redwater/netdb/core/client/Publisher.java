@@ -330,6 +330,14 @@ public final class Publisher {
         stopCoordinator();
         republisher.stop();
         cancelHostedCalls();
+        if (host != null) {
+            scheduleSlot.scheduleDeletion();
+        }
+    }
+
+    /** States that no publish with this key is expected after a restart, so the router's record need not wait for one. */
+    public void clearDueTime() {
+        scheduleSlot.clearDueTime();
     }
 
     /** Runs {@code callback} in a later task, once the service's calls have ended. It replaces an earlier callback. */

@@ -378,7 +378,7 @@ final class Republisher {
         if (context.membership().isReady() && version.hasLostQuorum()) {
             gapEndMillis = nowMillis + context.network().parameters().maxClockSkewMillis() + CHECK_INTERVAL_MILLIS;
             scheduleRepair(nowMillis);
-        } else if (version.hasClockMoved()) {
+        } else if (version.hasClockMoved() || scheduleSlot.isPayloadDiscarded()) {
             scheduleRepair(nowMillis);
         } else {
             scheduleCheck(version, ClockState.VERIFIED);

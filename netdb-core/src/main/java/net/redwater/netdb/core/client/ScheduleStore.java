@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -39,6 +41,9 @@ final class ScheduleStore {
     /** An exact time would identify the record. */
     private static final long DUE_TIME_UNIT_MILLIS = 60_000;
 
+    /** In the row of a router record or of an unregistered service, which never counts as overdue. */
+    private static final long NO_DUE_TIME = Long.MAX_VALUE;
+
     /** The kind of a payload. A host reads only the kind that it has written last. */
     enum Kind {
         OWN_SAVE,
@@ -51,6 +56,9 @@ final class ScheduleStore {
 
     /** The rows of earlier processes that this one has not replaced. */
     private final Set<VersionMemory.Index> loadedIndexes = new LinkedHashSet<>();
+
+    /** For the rows of services whose hosting has ended in this process. */
+    private final Map<VersionMemory.Index, Cancellable> deletionTimers = new HashMap<>();
 
     ScheduleStore(Environment environment, NetworkParameters parameters) {
         this.environment = environment;
@@ -86,11 +94,32 @@ final class ScheduleStore {
                 .anyMatch(index -> readDueTimeMillis(Objects.requireNonNull(rows.get(index))) <= nowMillis);
     }
 
+    boolean hasLoadedServiceRow() {
+        return loadedIndexes.stream().anyMatch(this::hasDueTime);
+    }
+
+    /** Removes the payloads of earlier processes. Each service's row stays as an overdue one, also after a crash. */
+    void discardLoadedPayloads() {
+        for (VersionMemory.Index index : loadedIndexes) {
+            byte[] row = new ByteWriter(OVERHEAD_BYTES)
+                    .writeBytes(new byte[OVERHEAD_BYTES - Long.BYTES])
+                    .writeLong(hasDueTime(index) ? 0 : NO_DUE_TIME)
+                    .toByteArray();
+            environment.storage().put(TABLE, index.encode(), row, Storage.WriteCallback.NONE);
+            rows.put(index, row);
+        }
+    }
+
+    private boolean hasDueTime(VersionMemory.Index index) {
+        return readDueTimeMillis(Objects.requireNonNull(rows.get(index))) != NO_DUE_TIME;
+    }
+
     private static long readDueTimeMillis(byte[] row) {
         return new ByteReader(row).skip(row.length - Long.BYTES).readLong();
     }
 
     private void addRow(VersionMemory.Index index, byte[] row) {
+        cancelDeletion(index);
         loadedIndexes.remove(index);
         rows.remove(index);
         rows.put(index, row);
@@ -99,7 +128,13 @@ final class ScheduleStore {
         }
     }
 
+    private void cancelDeletion(VersionMemory.Index index) {
+        Objects.requireNonNullElse(deletionTimers.remove(index), Cancellable.NONE)
+                .cancel();
+    }
+
     private void deleteRow(VersionMemory.Index index) {
+        cancelDeletion(index);
         loadedIndexes.remove(index);
         if (rows.remove(index) != null) {
             environment.storage().delete(TABLE, index.encode());
@@ -128,7 +163,7 @@ final class ScheduleStore {
                     .writeLong(
                             record instanceof ServiceRecord
                                     ? dueTimeMillis - dueTimeMillis % DUE_TIME_UNIT_MILLIS
-                                    : Long.MAX_VALUE)
+                                    : NO_DUE_TIME)
                     .toByteArray();
             environment.storage().put(TABLE, index.encode(), row, Storage.WriteCallback.NONE);
             addRow(index, row);
@@ -147,6 +182,34 @@ final class ScheduleStore {
             byte[] checksum = reader.readBytes(CryptoSuite.HASH_BYTES);
             byte[] payload = reader.readRemainingBytes();
             return Arrays.equals(checksum, computeChecksum(kind, record, payload)) ? new ByteReader(payload) : null;
+        }
+
+        /** Returns whether {@link #discardLoadedPayloads} has removed the payload, and no save has followed. */
+        boolean isPayloadDiscarded() {
+            byte[] row = rows.get(index);
+            return row != null && row.length == OVERHEAD_BYTES;
+        }
+
+        /** Keeps the payload, but the row no longer counts as overdue after a restart. */
+        void clearDueTime() {
+            byte[] row = rows.get(index);
+            if (row != null) {
+                byte[] clearedRow = new ByteWriter(row.length)
+                        .writeBytes(Arrays.copyOf(row, row.length - Long.BYTES))
+                        .writeLong(NO_DUE_TIME)
+                        .toByteArray();
+                environment.storage().put(TABLE, index.encode(), clearedRow, Storage.WriteCallback.NONE);
+                rows.put(index, clearedRow);
+            }
+        }
+
+        /** Deletes the row once its service's record has expired, unless a save replaces it. It would defer the router's record after a restart. */
+        void scheduleDeletion() {
+            if (rows.containsKey(index) && !deletionTimers.containsKey(index)) {
+                deletionTimers.put(
+                        index,
+                        environment.scheduler().schedule(parameters.serviceLifetimeMillis(), this::deletePayload));
+            }
         }
 
         void deletePayload() {

@@ -11,11 +11,9 @@ import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
 import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.directory.RelayRecord;
-import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -32,7 +30,6 @@ import net.redwater.netdb.core.presence.RecentDestinations;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
-import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.DestinationPolicy;
@@ -191,6 +188,10 @@ public final class RouterNode {
         if (!isFirstStart && storedTimeMillis.isEmpty()) {
             membership.reportRecordLoss();
         }
+        membership.setRecordLossListener(() -> {
+            clientFactory.discardStoredSchedules();
+            presence.requestPublish();
+        });
         presence.start();
     }
 
@@ -263,27 +264,8 @@ public final class RouterNode {
         clientFactory.createDirectClient(exchange.getDirectChannel()).lookup(routerKey, callback);
     }
 
-    /**
-     * Looks up the run marker, and then replaces it. That is an empty router record under a key that only this router can derive. Its version
-     * shows that the router has run, which the public record must not show (R12).
-     */
-    public void replaceRunMarker(Consumer<OperationResult> previousCallback, PublishObserver observer) {
-        RouterIdentity marker = RouterIdentity.derive(
-                environment.crypto(), environment.crypto().deriveKey(identity.seed(), "netdb run marker"));
-        Channel channel = exchange.getDirectChannel();
-        Publisher publisher = clientFactory.createDirectPublisher(marker, channel, observer::andThen);
-        RouterRecord record = new RouterRecord(marker.encryptionKeyPair().getPublicKey(), null, false, Map.of());
-        clientFactory.createDirectClient(channel).lookup(marker.key(), previous -> {
-            previousCallback.accept(previous);
-            publisher.keepAlive(() -> record, new PublicationListener() {
-                @Override
-                public void handleResult(OperationResult result) {
-                    if (result instanceof OperationResult.Saved) {
-                        publisher.close();
-                    }
-                }
-            });
-        });
+    public RunMarker createRunMarker() {
+        return new RunMarker(environment, identity, clientFactory, exchange.getDirectChannel(), presence);
     }
 
     /**

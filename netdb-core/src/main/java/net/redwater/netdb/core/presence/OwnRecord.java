@@ -49,6 +49,8 @@ public final class OwnRecord {
         if (isFirstRecord && !record.floodfill()) {
             publisher.backdateFirstRecord();
         }
+        // A first record needs no delay, since its date hides the start.
+        boolean publishesAtOnce = isFirstRecord || cause == Cause.REQUEST;
         isFirstRecord = false;
         PublicationListener listener = new PublicationListener() {
             @Override
@@ -56,7 +58,7 @@ public final class OwnRecord {
                 resultListener.accept(result);
             }
         };
-        if (cause == Cause.REQUEST) {
+        if (publishesAtOnce) {
             publisher.keepAlive(() -> record, listener);
             return;
         }

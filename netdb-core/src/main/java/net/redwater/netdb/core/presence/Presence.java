@@ -45,7 +45,7 @@ public final class Presence implements RelaySource {
 
     private boolean joined;
     private boolean isStarted;
-    private boolean isPublishPaused;
+    private int publishPauseCount;
     private @Nullable Endpoint ownEndpoint;
     private @Nullable Endpoint optedInEndpoint;
     private @Nullable Advertisement advertisement;
@@ -107,7 +107,6 @@ public final class Presence implements RelaySource {
         isStarted = true;
         monitor.loadPreviousResult();
         membership.addListener(this::handleMembershipChange);
-        membership.setRecordLossListener(this::requestPublish);
         handleMembershipChange();
         if (settings.floodfillMode() == FloodfillMode.AUTO) {
             schedulePolicyCheck();
@@ -128,13 +127,13 @@ public final class Presence implements RelaySource {
         }
     }
 
-    /** Publishes no record until {@link #resumePublishing}. Call it before {@link #start}. */
+    /** Publishes no record until each call has its {@link #resumePublishing}. Call it before {@link #start}. */
     public void pausePublishing() {
-        isPublishPaused = true;
+        publishPauseCount++;
     }
 
     public void resumePublishing() {
-        isPublishPaused = false;
+        publishPauseCount--;
         republishRecord();
     }
 
@@ -210,7 +209,7 @@ public final class Presence implements RelaySource {
     }
 
     /** Also follows a loss of records: floodfills without them serve no relay sample, so no router that starts could build a tunnel. */
-    private void requestPublish() {
+    public void requestPublish() {
         pendingCause = OwnRecord.Cause.REQUEST;
         republishRecord();
     }
@@ -222,7 +221,7 @@ public final class Presence implements RelaySource {
     }
 
     private void publishRecord(Advertisement current) {
-        if (isPublishPaused) {
+        if (publishPauseCount > 0) {
             return;
         }
         RouterRecord record = new RouterRecord(

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 
@@ -27,6 +28,16 @@ public final class DatabaseFiles {
         try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
                 Statement statement = connection.createStatement()) {
             statement.execute("DELETE FROM entries WHERE table_name = 'SCHEDULES'");
+        }
+    }
+
+    /** Counts the schedules that can defer the router's record. No router may have {@code file} open. */
+    public static int countSchedulesWithDueTime(Path file) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
+                Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SELECT COUNT(*) FROM entries WHERE table_name = 'SCHEDULES'"
+                        + " AND hex(substr(value, -8)) != '7FFFFFFFFFFFFFFF'")) {
+            return rows.getInt(1);
         }
     }
 

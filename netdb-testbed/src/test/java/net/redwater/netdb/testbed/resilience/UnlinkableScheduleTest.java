@@ -176,6 +176,21 @@ class UnlinkableScheduleTest {
     }
 
     @Test
+    void restartAfterTheFloodfillsHaveLostTheirRecordsEndsTheStoredResults() {
+        hostServices();
+        host.crash();
+        List<SimulatedRouter> floodfills = network.getRouters().subList(0, 8);
+        floodfills.forEach(SimulatedRouter::crash);
+        floodfills.forEach(SimulatedRouter::eraseDisk);
+        floodfills.forEach(SimulatedRouter::start);
+
+        restartHost(0);
+        network.advanceTime(90_000);
+
+        assertLastResultsAreUnavailable();
+    }
+
+    @Test
     void updateThatWasNotSavedBeforeTheCrashIsPublishedAtOnce() {
         List<RecordHeader> headers = hostServices();
         record = network.createRecord();
@@ -312,6 +327,18 @@ class UnlinkableScheduleTest {
     }
 
     @Test
+    void servicesWhoseHostingHasEndedDeferNoRecordOfTheRouter() {
+        hostServices();
+        services.forEach(service -> host.getPublisher(service).close());
+        services.clear();
+        network.advanceTime(12 * MINUTE_MILLIS);
+
+        for (int round = 0; round < 3; round++) {
+            routerWithoutServicesPublishesALapsedRecordAtOnce();
+        }
+    }
+
+    @Test
     void changedContactIsPublishedAtOnceAndMovesNoService() {
         List<RecordHeader> headers = hostServices();
         network.advanceTime(2 * MINUTE_MILLIS);
@@ -362,6 +389,18 @@ class UnlinkableScheduleTest {
 
         assertThat(countLargestCluster(headers)).isLessThan(4);
         assertThat(headers).allMatch(header -> header.version() == header.publishTimeMillis());
+    }
+
+    @Test
+    void firstRecordDoesNotWaitForAServiceOfTheFirstStart() {
+        for (int index = 0; index < 3; index++) {
+            SimulatedRouter router = network.addRouter(Reachability.FIREWALLED, FloodfillMode.OFF);
+            router.start();
+            RecordedPublication.start(router, network.createService(), record, HostRole.PRIMARY);
+            network.advanceTime(10_000);
+
+            assertThat(observer.lookup(router.getIdentity().key())).isInstanceOf(OperationResult.Found.class);
+        }
     }
 
     private enum Outage {

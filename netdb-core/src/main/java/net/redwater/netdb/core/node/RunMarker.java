@@ -1,0 +1,84 @@
+package net.redwater.netdb.core.node;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import net.redwater.netdb.core.client.ClientFactory;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.client.PublishObserver;
+import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.presence.Presence;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.RouterRecord;
+import net.redwater.netdb.core.runtime.Environment;
+
+/**
+ * An empty router record under a key that only this router can derive. Its version shows that the router has run, which the public record
+ * must not show (R12).
+ */
+public final class RunMarker {
+    private final Environment environment;
+    private final RouterIdentity identity;
+    private final ClientFactory clientFactory;
+    private final Channel channel;
+    private final Presence presence;
+
+    RunMarker(
+            Environment environment,
+            RouterIdentity routerIdentity,
+            ClientFactory clientFactory,
+            Channel channel,
+            Presence presence) {
+        this.environment = environment;
+        this.clientFactory = clientFactory;
+        this.channel = channel;
+        this.presence = presence;
+        identity = RouterIdentity.derive(
+                environment.crypto(), environment.crypto().deriveKey(routerIdentity.seed(), "netdb run marker"));
+    }
+
+    public void lookupRecord(Consumer<OperationResult> callback) {
+        clientFactory.createDirectClient(channel).lookup(identity.key(), callback);
+    }
+
+    /**
+     * Looks the marker up, and then replaces it. A version above the one on this disk is that of a later run, which may have replaced any
+     * stored save. Call it before {@link RouterNode#start}: the router's record must wait if the result moves a service.
+     */
+    public void replaceRecord(Consumer<OperationResult> previousCallback, PublishObserver observer) {
+        Publisher publisher = clientFactory.createDirectPublisher(identity, channel, observer::andThen);
+        long storedVersion = publisher.getVersionFloor();
+        boolean pausesPublishing = clientFactory.hasStoredServiceSchedule();
+        if (pausesPublishing) {
+            presence.pausePublishing();
+        }
+        environment
+                .scheduler()
+                .schedule(
+                        0,
+                        () -> lookupRecord(previous -> {
+                            if (previous instanceof OperationResult.Found found
+                                    && found.record().getHeader().version() > storedVersion) {
+                                clientFactory.discardStoredSchedules();
+                            }
+                            previousCallback.accept(previous);
+                            publishUntilSaved(publisher);
+                            if (pausesPublishing) {
+                                presence.resumePublishing();
+                            }
+                        }));
+    }
+
+    private void publishUntilSaved(Publisher publisher) {
+        RouterRecord record = new RouterRecord(identity.encryptionKeyPair().getPublicKey(), null, false, Map.of());
+        publisher.keepAlive(() -> record, new PublicationListener() {
+            @Override
+            public void handleResult(OperationResult result) {
+                if (result instanceof OperationResult.Saved) {
+                    publisher.close();
+                }
+            }
+        });
+    }
+}
