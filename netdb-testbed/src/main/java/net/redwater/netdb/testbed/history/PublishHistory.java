@@ -22,10 +22,6 @@ public record PublishHistory(List<Operation> publishes, RemovalLog removals) {
         publishes = List.copyOf(publishes);
     }
 
-    public PublishHistory(List<Operation> publishes) {
-        this(publishes, new RemovalLog());
-    }
-
     public static PublishHistory merge(List<PublishHistory> parts) {
         return new PublishHistory(
                 parts.stream().flatMap(part -> part.publishes.stream()).toList(),

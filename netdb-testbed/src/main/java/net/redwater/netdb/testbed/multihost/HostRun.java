@@ -95,10 +95,10 @@ public final class HostRun {
                 driveRouters(host, log, progress);
             }
         }
+        PublishHistory history = importHistory(FrameLog.readFrames(historyFile)).getPublishes();
         // Other hosts have no use for the latency parts, which would double the size of the file.
-        return new PublishHistory(importHistory(FrameLog.readFrames(historyFile)).getPublishes().publishes().stream()
-                .map(Operation::withoutLatencyParts)
-                .toList());
+        return new PublishHistory(
+                history.publishes().stream().map(Operation::withoutLatencyParts).toList(), history.removals());
     }
 
     /**

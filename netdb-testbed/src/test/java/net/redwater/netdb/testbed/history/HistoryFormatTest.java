@@ -87,7 +87,7 @@ class HistoryFormatTest {
                     ""));
         }
         Path file = directory.resolve("publishes");
-        new PublishHistory(publishes).write(file);
+        new PublishHistory(publishes, new RemovalLog()).write(file);
         assertThat(Files.size(file)).isLessThan(64 * 1024);
         assertThat(PublishHistory.read(file).publishes()).isEqualTo(publishes);
 

@@ -20,6 +20,7 @@ import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
 import net.redwater.netdb.testbed.history.PublishHistory;
+import net.redwater.netdb.testbed.history.RemovalLog;
 import net.redwater.netdb.testbed.history.TrafficCounter;
 import net.redwater.netdb.testbed.history.WorkCounter;
 import org.junit.jupiter.api.Test;
@@ -189,7 +190,7 @@ class ReportTest {
         assertThatThrownBy(() -> PartialReport.merge(List.of(createPart(0, 60), createPart(1, 30))))
                 .hasMessageContaining("durationSeconds=30");
         Path file = directory.resolve("publishes");
-        new PublishHistory(List.of()).write(file);
+        new PublishHistory(List.of(), new RemovalLog()).write(file);
         assertThatThrownBy(() -> PartialReport.read(file))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(file.toString());
