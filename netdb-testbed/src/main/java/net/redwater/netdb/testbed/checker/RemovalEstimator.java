@@ -91,16 +91,16 @@ final class RemovalEstimator {
                 long firstMicros = Math.min(
                         observedRemovals.findRemovalPeriod(router, outage).fromMicros(),
                         outage.untilMicros() - FaultInterval.RECOVERY_MICROS);
-                possible.add(new Period(
-                        router.admission().untilMicros() <= outage.fromMicros()
-                                ? Math.max(earliestMicros, firstMicros)
-                                : earliestMicros,
-                        readmission.untilMicros()));
                 // A volunteer that falls silent before its admission may be listed first.
                 long listedMicros =
                         Math.max(outage.fromMicros(), router.admission().untilMicros());
                 long latestMicros =
                         findLatestRemovalTime(router, outage, listedMicros, listRemovalInterruptions(router, outage));
+                possible.add(new Period(
+                        router.admission().untilMicros() <= outage.fromMicros()
+                                ? Math.max(earliestMicros, Math.min(firstMicros, latestMicros))
+                                : earliestMicros,
+                        readmission.untilMicros()));
                 if (latestMicros < outage.untilMicros()) {
                     certain.add(new Period(latestMicros, readmission.fromMicros()));
                 }

@@ -118,7 +118,6 @@ class RemovalEstimatorTest {
         assertFirstRemovalIsCertain(floodfills, isRemovalCertain);
     }
 
-    /** Returns a fault that lasts until 500 s. */
     /**
      * Floodfill 0 is cut off from 100 s, and floodfill 1 pauses from 110 s without removing it. Floodfill 2 removes it at
      * {@code lastSecond}, or never if that is 0, and the others at 175 s.
@@ -161,6 +160,28 @@ class RemovalEstimatorTest {
         assertThat(removals.certain()).extracting(Period::fromMicros).containsExactly(toMicros(expectedCertainSecond));
     }
 
+    @Test
+    void memberThatNobodyRemovesIsNotListedAfterTheLatestRemovalTime() {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(
+                floodfills,
+                1,
+                Period.at(0),
+                new FaultInterval(FaultInterval.Kind.PAUSED, toMicros(100), toMicros(1000), "paused"));
+        addFloodfills(floodfills, 199, Period.at(0));
+        RemovalLog log = new RemovalLog();
+        floodfills.forEach(floodfill -> log.addRemovals(floodfill.index(), toMicros(0)));
+
+        RouterTimeline paused = floodfills
+                .get(0)
+                .withRemovals(new RemovalEstimator(floodfills, new AdmissionDelay(0, 0), log)
+                        .estimateRemovals(floodfills.get(0)));
+
+        assertThat(paused.isListedAt(toMicros(699))).isTrue();
+        assertThat(paused.isListedAt(toMicros(700))).isFalse();
+    }
+
+    /** Returns a fault that lasts until 500 s. */
     private static FaultInterval createCutOff(int startSecond) {
         return new FaultInterval(FaultInterval.Kind.CUT_OFF, toMicros(startSecond), toMicros(500), "cut off");
     }
