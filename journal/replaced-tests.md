@@ -631,3 +631,39 @@ A defect that fails every run is caught as before, and one that fails more than 
 | `TunnelDeliveryTest.buildsAndRequestsSurviveLossOnSlowLinks` takes 100 pools instead of 10, and allows the loss of 5% of the requests, 3% of the builds and 2 tunnels | It allowed no loss, which one retransmission cannot achieve: before the change, 17 of 30 seeds failed. It is formally **weaker**, and fails without retransmissions. |
 
 `FirstHopTest.isolationKeepsTheFirstHopsAndContactsFewOtherRelays` is unchanged and passes, but contacts 7 relays instead of 6 on 13 of 30 other seeds, and did on 17 before.
+
+## Check of the replacements since `e02cbef9`
+
+A model that wrote none of the four sections above checked them. It added the salt to `e02cbef9`, and ran the old assertions there and on `adc6126e`.
+A limit on a rate is as strict as one run for a defect that fails most runs. It is weaker for one that raises the rate a little, which one run detects by chance.
+
+| Test | Failures on `e02cbef9`; on `adc6126e` | Verdict |
+|---|---|---|
+| `FloodfillTest`, `ProxyBackoffTest`, `ProxyFallbackTest`, `ProxyRangeTest`, `LoadControlTest`, `RelaySamplingTest`, `RosterBackupTest`, `BootstrapTest` | 14, 6, 3 to 7, 4, 4, 1, 28 and 14 of 60 on both | As strict; no regression. |
+| `TunnelDeliveryTest.suddenQueueingDelay...`, `FloodfillFallbackTest`, `SplitTest.mostFloodfillsMoveAtOnce` | 3, 15 and 7 to 11 of 60; 4, 13 and 4 to 9 | As strict; no regression. |
+| `ConcurrentRemovalTest`, `UnknownReadersTest` | The second, 34 of 60 on both | As strict. Both fail without the tie-breaker. |
+| `SlowCallAfterLapseTest` | 20 and 17 of 60 on both | **Was weaker**: a counted run skipped the removed client. Now each run checks it, and only `UNAVAILABLE` is counted. It fails without the announced version, or the second tied one. |
+| `PresenceTest`, filtering gateway | 3 of 6 on the latter | **Was weaker.** With 128 floodfills it now must pass every run, did with 12 salts, and fails without the repeated test. With 64 it is bug 540: polls leave no uncontacted dialer, and an inconclusive dial-back resets the failure count. |
+| `DefectDetectionTest.lapseOfAStarvedService...` | 2 and 4 of 6 | **Was weaker.** At 3 times the lookups instead of 6 it has all old assertions in every run, and fails without the checker's rule. The old load is the expected failure of bug 531. |
+| `ProcessorOverloadTest`, median | 1 and 2 of 6; means of 1,443 and 1,393 ms | **Was weaker** at 8 of 9; now 8 of 12. No regression. |
+| `ProcessorOverloadTest`, failures | 1 and 3 of 18; means of 108 and 140, with a standard error of 22 for their difference | As strict. A small regression is neither shown nor excluded. |
+| `CrowdOverloadTest.keyJustBelowTheHotRate...` | 0 of 6 on both; failures end at 9 to 13 s, and at 6 to 13 s | **Was weaker** at 5 of 6, which rested on two runs; now 3 of 6. |
+| `CombinedFaultsTest.readersAreSuspended...` | 7 of 40 after `adc6126e`, with 1 or 2 failed publishes | **Weaker** by bug 521. It allowed any number of failed publishes in a run; now 3, in 6 of 12 runs. |
+| `TunnelDeliveryTest.buildsAndRequestsSurviveLoss...` | 0.9% and 0.6% of the requests are lost | **Was weaker** at 5% and 3%; now 2.5% and 1.5%. |
+| `TunnelUpkeepTest.lastingQueueingDelay...` | | **Weaker** by the fifth tunnel's probes, as its author says. |
+| `UnlinkableScheduleTest.restartWhileRenewalsAreDue...`, which is new | | **Was too weak**: it passed 3 of 3 runs in which due renewals were sent together. With 36 services and 40 s it fails all 3, and passed 12 salts. The pause's threshold passed 12 too. |
+| `ClockFaultTest.recordsRevealNoClockOffset...` | | As strict. It fails if records are dated by the system clock. |
+| `@KnownIssue`, the other changes of `DefectDetectionTest`, `ScenarioDriverTest`, the tests that delete schedules, `DevnetLifecycleIT`, `LapseFinder`, the counts of tunnels | | As strict, by reading only. |
+| `TunnelSecurityTest`, 349 bytes instead of 325 | | As strict: it still requires one size on every link. |
+| `DisconnectedLastRelayTest`, `OutdatedTableTest`, `SplitTest.routersFollowARecovery...` | | Read only; the rates are their author's. |
+
+**Bug 531** is in every run, on `e02cbef9` too: no publish is saved from about 32 to 67 s, nor from 105 to 130 s. Whether the checker reports it depends on the salt and hardly on the load.
+The floor for publishes comes from the few saves in the warmup's last seconds, and seems to round to 0 in the runs that pass.
+
+**Seed 1489 is bug 463.** On `e02cbef9` it passes once a floodfill no longer discards a table that is over 120 s old, and so does `ReturnAfterRemovalTest`.
+
+**Tolerated failures.** Each trigger excludes answers, so no wrong one is tolerated. That of bug 520 accepted `BUSY` too, and now needs `UNAVAILABLE`. It failed none of 160 fresh seeds of its pattern, of which 3 exceeded the limit on membership queries until `a939d8ef`; with its author's runs that is 2 of about 250, which supports the 1%.
+Its 30 s remain empirical. In seed 588 the late publishes never sign: their lookups end with "the replicas hold an older version than this client has seen".
+
+**Recorded removals.** Up to 100 floodfills the checker's bounds are unchanged. Above, a save's quorum is checked more strictly until the first removal. It is **weaker** from 120 s until 30 s after the last removal, at most 600 s:
+a silent member's acknowledgment still counts, as it does in the tables that list it. A member that nobody removed stayed listed beyond the 600 s, and so excused failed calls without end. `RemovalEstimatorTest` now covers that.

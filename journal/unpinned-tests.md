@@ -21,7 +21,7 @@ We ran the core's in-memory tests with 3 to 10 salts and the testbed's with 3, a
 So few salts miss tests that fail rarely: `TargetChoiceTest.silentFloodfillIsAvoided...` failed 1 of 109 and is unchanged. Expect another such test after a change of timing.
 `.ci/suites/hot-keys` is unchanged: its overload scenario had no violation with 2 seeds and 3 salts each, nor its sudden crowd with 2 salts.
 
-The lucky seeds had hidden three defects. None is traced.
+The lucky seeds had hidden three defects. [A later check](replaced-tests.md#check-of-the-replacements-since-e02cbef9) has more on the last two.
 
 | Defect | Evidence |
 |---|---|

@@ -67,12 +67,12 @@ class SlowCallAfterLapseTest extends HostingTestBase {
         withdrawingHost.deliverAllRequests();
         fixture.advanceTime(10_000);
         assertSaved(removingHost.results.get(0));
-        assertThat(withdrawingHost.results.get(0).getStatus())
-                .as("status of the withdrawal")
-                .isEqualTo(OperationResult.Status.SAVED);
+        OperationResult.Status withdrawalStatus = withdrawingHost.results.get(0).getStatus();
 
         withdrawingHost.publishOnce(createRestrictedBody(3, 0, 1));
 
         assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+        assertThat(withdrawalStatus).isIn(OperationResult.Status.SAVED, OperationResult.Status.UNAVAILABLE);
+        assertThat(withdrawalStatus).as("status of the withdrawal").isEqualTo(OperationResult.Status.SAVED);
     }
 }

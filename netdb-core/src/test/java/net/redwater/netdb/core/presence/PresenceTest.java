@@ -9,7 +9,7 @@ import net.redwater.netdb.core.presence.NatNetwork.NatRouter;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.testing.TestHost;
-import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,20 +155,31 @@ class PresenceTest {
 
     @Test
     void routerThatIsConfiguredAsPublicReportsNoOpenGateway() {
-        assertThat(findProblemsOfPublicRouter(false)).isEmpty();
+        assertThat(findProblemsOfPublicRouter(LARGE_FOUNDER_COUNT, false)).isEmpty();
     }
 
+    /** The table is so large that the router's polls leave dialers that it has not contacted. */
     @Test
-    @FailureRate(runCount = 16, maxFailureCount = 15, failure = "problems after 4 minutes")
     void routerThatIsConfiguredAsPublicReportsAFilteringGateway() {
-        List<String> problems = findProblemsOfPublicRouter(true);
+        assertFilteringGatewayIsReported(2 * LARGE_FOUNDER_COUNT);
+    }
+
+    /** The dial-back is then inconclusive, which resets the count of failed ones. */
+    @Test
+    @KnownIssue(bug = "540", failure = "problems after 4 minutes", maxRunCount = 16)
+    void filteringGatewayIsReportedAfterPollsHaveContactedEveryFloodfill() {
+        assertFilteringGatewayIsReported(LARGE_FOUNDER_COUNT);
+    }
+
+    private static void assertFilteringGatewayIsReported(int founderCount) {
+        List<String> problems = findProblemsOfPublicRouter(founderCount, true);
 
         assertThat(problems).hasSizeLessThan(2).allMatch(problem -> problem.contains("no answer"));
         assertThat(problems).as("problems after 4 minutes").isNotEmpty();
     }
 
-    private static List<String> findProblemsOfPublicRouter(boolean filtering) {
-        NatNetwork network = new NatNetwork(LARGE_FOUNDER_COUNT);
+    private static List<String> findProblemsOfPublicRouter(int founderCount, boolean filtering) {
+        NatNetwork network = new NatNetwork(founderCount);
         NatRouter router = network.new NatRouter();
         router.filtering = filtering;
         router.startNode(Reachability.PUBLIC, FloodfillMode.OFF, router.externalEndpoint);

@@ -93,9 +93,9 @@ class TunnelDeliveryTest {
             }
             pool.close();
         }
-        assertThat(answeredCount).isGreaterThan(requestCount * 95 / 100);
+        assertThat(answeredCount).isGreaterThan(requestCount * 975 / 1000);
         assertThat(fixture.origin.host.getCounterValue("tunnel_builds_completed"))
-                .isGreaterThan(fixture.getStartedBuildCount() * 97 / 100);
+                .isGreaterThan(fixture.getStartedBuildCount() * 985 / 1000);
         assertThat(fixture.origin.host.getCounterValue("tunnel_failures")).isLessThan(3);
     }
 

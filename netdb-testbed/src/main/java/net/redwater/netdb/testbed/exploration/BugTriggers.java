@@ -107,7 +107,8 @@ final class BugTriggers {
                 fault ->
                         fault.clockStepMillis() < 0 && isWithin(fault.interval().untilMillis(), CLOCK_RECOVERY_MILLIS));
         return violation.kind() == FindingKind.PUBLISH_AVAILABILITY
-                && isFailedCall(publish -> hasSteppedBack.test(publish.routerIndex()))
+                && isFailedCall(publish ->
+                        publish.outcome() == Outcome.UNAVAILABLE && hasSteppedBack.test(publish.routerIndex()))
                 && 2 * streamFloodfills().filter(hasSteppedBack).count()
                         >= streamFloodfills().count();
     }

@@ -13,6 +13,7 @@ import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testbed.simulator.SimulationOptions;
 import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Runs each scenario twice in the simulator: the production routers must pass it, and defective ones must fail it. */
@@ -37,6 +38,18 @@ class DefectDetectionTest {
 
     private static final String SERVICE_KEYS_SCENARIO =
             BASE_SCENARIO + "delegated_percent = 100\nauthorized_percent = 100\n";
+
+    private static final String SINGLE_HOST_SCENARIO = """
+            warmup = "10s"
+            duration = "DURATION"
+            event = [EVENTS]
+            network = { routers = 30, floodfills = 8, services = 24, link_rtt_ms = [20, 200] }
+            load = { lookups_per_second = 10, zipf_exponent = 0.0, republish_interval = "80s" }
+            processor = { hosts = 1, datagram_us = 500, speed_ratio = 1 }
+            """;
+
+    private static final String SURGE_EVENTS = "{at = '0s', kind = 'load', publish_factor = 4.0},"
+            + " {at = '20s', kind = 'load', lookup_factor = %s, publish_factor = 4.0}";
 
     private static final String FREQUENT_PUBLISHES =
             "{at = '0s', kind = 'load', lookup_factor = 1.0, publish_factor = 100.0}";
@@ -255,27 +268,34 @@ class DefectDetectionTest {
                 .isGreaterThanOrEqualTo(defective.getResults().getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR));
     }
 
-    /** The control run has known issue 531 in two thirds of the timings. */
+    /** The host refuses a quarter of the publishes. Beyond 3 times the lookups, the control run has known issue 531. */
     @Test
-    @FailureRate(runCount = 14, maxFailureCount = 13, failure = "control's refusals below the goodput floor")
     void lapseOfAStarvedServiceIsNotExcusedByOverload() {
         Report report = assertDetected(
-                """
-                warmup = "10s"
-                duration = "DURATION"
-                event = [EVENTS]
-                network = { routers = 30, floodfills = 8, services = 24, link_rtt_ms = [20, 200] }
-                load = { lookups_per_second = 10, zipf_exponent = 0.0, republish_interval = "80s" }
-                processor = { hosts = 1, datagram_us = 500, speed_ratio = 1 }
-                """,
+                SINGLE_HOST_SCENARIO,
                 Defect.STARVED_KEYS,
                 FindingKind.PUBLISH_AVAILABILITY,
                 "140s",
-                "{at = '0s', kind = 'load', publish_factor = 4.0}",
-                "{at = '20s', kind = 'load', lookup_factor = 6.0, publish_factor = 4.0}");
+                SURGE_EVENTS.formatted("3.0"));
 
         assertThat(report.getResults().findings().getDescriptions(FindingKind.PUBLISH_AVAILABILITY))
                 .anyMatch(description -> description.startsWith("lapse under overload"));
+    }
+
+    @Test
+    @KnownIssue(bug = "531", failure = "expected no refusal below the goodput floor", maxRunCount = 16)
+    void overloadedHostKeepsItsPublishesAboveTheGoodputFloor() {
+        Report report = runScenario(
+                parseScenario(SINGLE_HOST_SCENARIO, "140s", SURGE_EVENTS.formatted("6.0")), NodeCustomizer.NONE);
+        long refusalCount = report.getResults().getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR);
+
+        assertThat(report.getViolationCount()).as(report::formatSummary).isEqualTo(refusalCount);
+        assertThat(report.toJson().requiredAt("/publishes/by_status/SAVED").asLong())
+                .as("saves among 600 publishes")
+                .isGreaterThanOrEqualTo(80);
+        assertThat(refusalCount)
+                .as("expected no refusal below the goodput floor")
+                .isZero();
     }
 
     @Test
@@ -289,20 +309,19 @@ class DefectDetectionTest {
 
     private static Report assertDetected(
             String template, Defect defect, FindingKind expectedKind, String duration, String... events) {
-        Scenario scenario = ScenarioFile.parse(
-                defect.name(), template.replace("DURATION", duration).replace("EVENTS", String.join(", ", events)));
+        Scenario scenario = parseScenario(template, duration, events);
         Report control = runScenario(scenario, NodeCustomizer.NONE);
-        assertThat(control.getViolationCount())
-                .as(control::formatSummary)
-                .isEqualTo(control.getResults().getCount(CheckCount.REFUSALS_BELOW_GOODPUT_FLOOR));
-        assertThat(control.getViolationCount())
-                .as(() -> "control's refusals below the goodput floor: " + control.formatSummary())
-                .isZero();
+        assertThat(control.getViolationCount()).as(control::formatSummary).isZero();
         Report defective = runScenario(scenario, defect);
         assertThat(defective.getResults().findings().getCount(expectedKind))
                 .as(() -> "detections of the defect: " + defective.formatSummary())
                 .isPositive();
         return defective;
+    }
+
+    private static Scenario parseScenario(String template, String duration, String... events) {
+        return ScenarioFile.parse(
+                "defect", template.replace("DURATION", duration).replace("EVENTS", String.join(", ", events)));
     }
 
     private static Report runScenario(Scenario scenario, NodeCustomizer customizer) {

@@ -124,6 +124,8 @@ class KnownBugTest {
                 .contains(KnownBug.SHARED_BACKWARD_STEP);
         assertThat(recognize(FaultPattern.MAJORITY_CLOCK_STEP, createCall(kind, 115, Outcome.UNAVAILABLE)))
                 .isEmpty();
+        assertThat(recognize(FaultPattern.MAJORITY_CLOCK_STEP, createCall(kind, 89, Outcome.BUSY)))
+                .isEmpty();
     }
 
     @Test

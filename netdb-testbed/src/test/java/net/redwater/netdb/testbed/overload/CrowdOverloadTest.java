@@ -24,7 +24,7 @@ class CrowdOverloadTest {
     private static final Map<Long, Report> REPORTS_BY_SALT = new HashMap<>();
 
     @Test
-    @FailureRate(runCount = 6, maxFailureCount = 5, failure = "second from which no lookup fails")
+    @FailureRate(runCount = 6, maxFailureCount = 3, failure = "second from which no lookup fails")
     void keyJustBelowTheHotRateRecoversFromSaturatedReplicas() {
         Report report = getReport();
 

@@ -98,7 +98,7 @@ class ProcessorOverloadTest {
     }
 
     @Test
-    @FailureRate(runCount = 9, maxFailureCount = 8, failure = "usual median success")
+    @FailureRate(runCount = 12, maxFailureCount = 8, failure = "usual median success")
     void medianSuccessTakesUnderOneAndAHalfSecondsFarBeyondTheCapacity() {
         assertThat(runSurge(8).at("/segments/0/success_p50_ms").asDouble())
                 .as("usual median success")

@@ -48,7 +48,7 @@ class CombinedFaultsTest {
     }
 
     @Test
-    @FailureRate(runCount = 12, maxFailureCount = 7, failure = FAILED_PUBLISHES)
+    @FailureRate(runCount = 12, maxFailureCount = 6, failure = FAILED_PUBLISHES)
     void readersAreSuspendedIntoAnotherEpoch() {
         Report report = simulateScenario(12, 60, 110, """
                 { at = "10s", duration = "70s", kind = "suspend", role = "relay", percent = 30 },
@@ -59,6 +59,7 @@ class CombinedFaultsTest {
         assertThat(report.getViolationCount() - failedPublishCount)
                 .as(report::formatSummary)
                 .isZero();
+        assertThat(failedPublishCount).as(report::formatSummary).isLessThanOrEqualTo(3);
         assertThat(failedPublishCount).as(FAILED_PUBLISHES).isZero();
     }
 

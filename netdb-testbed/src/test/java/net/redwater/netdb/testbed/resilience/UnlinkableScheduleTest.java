@@ -67,13 +67,13 @@ class UnlinkableScheduleTest {
 
     @Test
     void restartWhileRenewalsAreDueSpreadsThemOverTheRemainingInterval() {
-        List<RecordHeader> headers = hostServices();
+        List<RecordHeader> headers = hostServices(3 * SERVICE_COUNT);
         advanceToAge(headers, MIN_INTERVAL_MILLIS - 5000);
 
-        restartHost(20_000);
+        restartHost(40_000);
 
         assertRenewalsOnSchedule(headers);
-        assertThat(countLargestCluster(lookUpServices())).isLessThan(SERVICE_COUNT * 2 / 3);
+        assertThat(countLargestCluster(lookUpServices())).isLessThan(services.size() * 4 / 9);
     }
 
     @Test
