@@ -655,7 +655,7 @@ A limit on a rate is as strict as one run for a defect that fails most runs. It 
 | `ClockFaultTest.recordsRevealNoClockOffset...` | | As strict. It fails if records are dated by the system clock. |
 | `@KnownIssue`, the other changes of `DefectDetectionTest`, `ScenarioDriverTest`, the tests that delete schedules, `DevnetLifecycleIT`, `LapseFinder`, the counts of tunnels | | As strict, by reading only. |
 | `TunnelSecurityTest`, 349 bytes instead of 325 | | As strict: it still requires one size on every link. |
-| `DisconnectedLastRelayTest`, `OutdatedTableTest`, `SplitTest.routersFollowARecovery...` | | Read only; the rates are their author's. |
+| `DisconnectedLastRelayTest`, `OutdatedTableTest`, `SplitTest.routersFollowARecovery...` | 5, 0 and 9 of 24; 5, 0 and 8, after `adc6126e` | As strict; no regression. |
 
 **Bug 531** is in every run, on `e02cbef9` too: no publish is saved from about 32 to 67 s, nor from 105 to 130 s. Whether the checker reports it depends on the salt and hardly on the load.
 The floor for publishes comes from the few saves in the warmup's last seconds, and seems to round to 0 in the runs that pass.
