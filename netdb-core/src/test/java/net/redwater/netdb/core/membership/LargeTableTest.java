@@ -34,6 +34,23 @@ class LargeTableTest {
         cluster.waitForAgreement(TABLE_SIZE, 2 * MembershipCluster.RETURN_MILLIS);
     }
 
+    /** The budget needs half a minute to probe each member that the side has found silent. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 60})
+    void removedSideIsWritableSoonAfterThePartitionHeals(int sideSize) {
+        List<MembershipRouter> side = cluster.getRouters(0, sideSize);
+        cluster.partition(side);
+        cluster.advanceTime(240_000);
+
+        cluster.healPartition();
+        cluster.advanceTime(8000);
+
+        for (int second = 0; second < 60; second++) {
+            assertThat(side).allMatch(router -> router.getMembership().isWritable());
+            cluster.advanceTime(1000);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {70, 100, 120})
     void sideThatCannotBeRemovedKeepsServingAndRemovesNoOne(int crashedCount) {

@@ -29,6 +29,17 @@ final class Census {
     /** The number of latest probes that show whether this floodfill is connected at present. */
     private static final int RECENT_COUNT = 16;
 
+    /** With a lower share of replies from the whole table, omitting the suspects makes a proof shorter. */
+    private static final double MIN_WHOLE_TABLE_REPLY_SHARE = 0.75;
+
+    /** The members from which a probe's target is drawn. */
+    private enum Population {
+        /** Suspects have probes of their own, and would dilute a proof. */
+        UNSUSPECTED,
+        /** The suspicions may be obsolete, and clearing them takes one probe each. */
+        WHOLE_TABLE
+    }
+
     private enum Outcome {
         PENDING,
         REPLIED,
@@ -42,9 +53,12 @@ final class Census {
         /** The number of members from which it was drawn. */
         final int populationSize;
 
+        final Population population;
+
         Outcome outcome = Outcome.PENDING;
 
-        Draw(long position, long drawMillis, int populationSize) {
+        Draw(long position, long drawMillis, int populationSize, Population population) {
+            this.population = population;
             this.position = position;
             this.drawMillis = drawMillis;
             this.populationSize = populationSize;
@@ -59,6 +73,11 @@ final class Census {
     /** Oldest first. */
     private final List<Draw> draws = new ArrayList<>();
 
+    private Population population = Population.UNSUSPECTED;
+
+    /** The monotonic time of the latest {@link #includeSuspects}. */
+    private long inclusionMillis;
+
     Census(MembershipContext context, LocalRoster local, Prober prober, DepartureTracker departures) {
         this.context = context;
         this.local = local;
@@ -66,19 +85,33 @@ final class Census {
         this.departures = departures;
     }
 
-    /** Probes {@code count} random members. It omits the suspects, which have probes of their own. */
+    /** Draws from the whole table from now on, until too few of those draws are answered. */
+    void includeSuspects() {
+        population = Population.WHOLE_TABLE;
+        inclusionMillis = context.getMonotonicMillis();
+    }
+
+    /** Probes {@code count} random members. */
     void sendProbes(int count, BiConsumer<Contact, Prober.Result> listener) {
         long nowMillis = context.getMonotonicMillis();
         draws.removeIf(draw -> nowMillis - draw.drawMillis > MAX_AGE_MILLIS);
+        int recentIndex = countSettledDraws() - RECENT_COUNT;
+        if (recentIndex >= 0
+                && draws.get(recentIndex).drawMillis > inclusionMillis
+                && getRecentReplyShare() < MIN_WHOLE_TABLE_REPLY_SHARE) {
+            population = Population.UNSUSPECTED;
+        }
         FloodfillTable table = local.getTable();
-        int populationSize =
-                table.size() - 1 - departures.getSuspectedPositions().size();
+        boolean omitsSuspects = population == Population.UNSUSPECTED;
+        int populationSize = table.size()
+                - 1
+                - (omitsSuspects ? departures.getSuspectedPositions().size() : 0);
         for (Contact peer : table.drawContacts(
                 context.environment().random(),
                 count,
                 member -> member.getPosition() != context.getOwnPosition()
-                        && !departures.isSuspected(member.getPosition()))) {
-            Draw draw = new Draw(peer.getPosition(), nowMillis, populationSize);
+                        && !(omitsSuspects && departures.isSuspected(member.getPosition())))) {
+            Draw draw = new Draw(peer.getPosition(), nowMillis, populationSize, population);
             draws.add(draw);
             prober.probePeers(QueryClass.CENSUS, List.of(peer), 1, result -> {
                 draw.outcome = result.hasReplied(draw.position) ? Outcome.REPLIED : Outcome.UNANSWERED;
@@ -103,9 +136,9 @@ final class Census {
     long findProofMillis(int memberCount, LongPredicate isMember, Predicate<TableReachability> isQuorum) {
         int quorumSize =
                 SampleProof.findQuorumSize(memberCount, isQuorum) - (isMember.test(context.getOwnPosition()) ? 1 : 0);
-        // The members outside the subset were in the population too, unless they were suspects.
-        long excludedCount = local.getTable().size()
-                - memberCount
+        // The members outside the subset were in the population too, unless it omitted them as suspects.
+        int nonMemberCount = local.getTable().size() - memberCount;
+        long unsuspectedNonMemberCount = nonMemberCount
                 - departures.getSuspectedPositions().stream()
                         .filter(position ->
                                 local.getTable().findFloodfill(position) != null && !isMember.test(position))
@@ -118,6 +151,7 @@ final class Census {
             if (!isMember.test(draw.position) || !sample.add(draw.position)) {
                 continue;
             }
+            long excludedCount = draw.population == Population.WHOLE_TABLE ? nonMemberCount : unsuspectedNonMemberCount;
             // The smallest population has the largest share of members that can reply without a quorum.
             populationSize = Math.min(populationSize, draw.populationSize - (int) excludedCount);
             if (draw.outcome == Outcome.REPLIED

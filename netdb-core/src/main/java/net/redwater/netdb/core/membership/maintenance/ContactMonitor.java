@@ -100,15 +100,26 @@ final class ContactMonitor {
         return context.getMonotonicMillis() - halfProofMillis < Census.MAX_AGE_MILLIS;
     }
 
+    /** Notes that a random silent member has replied, so that the other suspicions are probably obsolete too. */
+    void handleSuspectReturn() {
+        if (!isTableSmall()) {
+            census.includeSuspects();
+        }
+    }
+
     /** Returns the counts for the table that others have if they have completed this floodfill's prepared removals. */
     TableReachability getRemainingReachability() {
-        TableReachability table = departures.getReachability(local.getTable());
+        return getRemainingReachability(Long.MIN_VALUE);
+    }
+
+    private TableReachability getRemainingReachability(long sinceMillis) {
+        TableReachability table = departures.getReachabilitySince(local.getTable(), sinceMillis);
         Set<Long> pendingPositions = preparedRemovals.findPendingPositions(local.getTable());
         return new TableReachability(
                 table.memberCount() - pendingPositions.size(),
                 table.silentCount()
                         - (int) pendingPositions.stream()
-                                .filter(departures::isUnreachable)
+                                .filter(position -> departures.isUnreachableSince(position, sinceMillis))
                                 .count());
     }
 
@@ -125,9 +136,9 @@ final class ContactMonitor {
             local.recordInterruption();
         }
         updateThirdProof(tables);
+        // A proof supersedes the failures before it, which the budget may need minutes to probe again.
         boolean cutOff = nowMillis - thirdProofMillis >= MAX_PROOF_AGE_MILLIS
-                || getRemainingReachability().isCutOff()
-                || tables.stream().map(departures::getReachability).anyMatch(TableReachability::isCutOff);
+                || hasLostTwoThirdsSince(tables, isTableSmall() ? Long.MIN_VALUE : thirdProofMillis);
         if (cutOff == local.isCutOff()) {
             return false;
         }
@@ -139,10 +150,22 @@ final class ContactMonitor {
         return true;
     }
 
+    /** Returns whether over two thirds of one of {@code tables}, or of the remaining table, have failed probes since {@code sinceMillis}. */
+    private boolean hasLostTwoThirdsSince(List<FloodfillTable> tables, long sinceMillis) {
+        return getRemainingReachability(sinceMillis).isCutOff()
+                || tables.stream()
+                        .anyMatch(table -> departures
+                                .getReachabilitySince(table, sinceMillis)
+                                .isCutOff());
+    }
+
     private void updateThirdProof(List<FloodfillTable> tables) {
         if (isTableSmall()) {
             thirdProofMillis = context.getMonotonicMillis();
             return;
+        }
+        if (hasLostTwoThirdsSince(tables, Long.MIN_VALUE)) {
+            census.includeSuspects();
         }
         Predicate<TableReachability> isQuorum = counts -> !counts.isCutOff();
         long proofMillis = findProofMillis(tables, isQuorum);
@@ -158,7 +181,7 @@ final class ContactMonitor {
             thirdProofMillis = proofMillis;
             local.recordContact(proofMillis);
         }
-        renewProofAfter(thirdProofMillis, MAX_PROOF_AGE_MILLIS - RENEWAL_LEAD_MILLIS);
+        renewProofAfter(thirdProofMillis, local.isCutOff() ? 0 : MAX_PROOF_AGE_MILLIS - RENEWAL_LEAD_MILLIS);
     }
 
     private long findProofMillis(List<FloodfillTable> tables, Predicate<TableReachability> isQuorum) {
@@ -173,8 +196,12 @@ final class ContactMonitor {
     private void renewProofAfter(long proofMillis, long ageMillis) {
         if (context.getMonotonicMillis() - proofMillis >= ageMillis
                 && census.getRecentReplyShare() > 0
-                && context.channel().countWaitingQueries(QueryClass.CENSUS) == 0) {
-            census.sendProbes(EXTRA_PROBES_PER_TICK, (peer, result) -> {});
+                && context.channel().countWaitingQueries(QueryClass.CENSUS) < EXTRA_PROBES_PER_TICK) {
+            census.sendProbes(EXTRA_PROBES_PER_TICK, (peer, result) -> {
+                if (result.isServing(peer.getPosition())) {
+                    departures.handleHeartbeat(peer.getPosition(), result);
+                }
+            });
         }
     }
 

@@ -44,6 +44,9 @@ final class DepartureTracker {
     /** Leaves most of a burst to the polls and counts that follow the end of a partition. */
     private static final int MAX_EXPEDITED_PROBE_COUNT = 24;
 
+    /** One reply suffices there, because the {@link Census} then samples the suspects. */
+    private static final int LARGE_TABLE_EXPEDITED_PROBE_COUNT = 4;
+
     /** A removal needs a probe that was sent in the two ticks from this long before its slot, and so has timed out by then. */
     private static final long FINAL_PROBE_LEAD_MILLIS = 4000;
 
@@ -94,6 +97,10 @@ final class DepartureTracker {
 
         boolean isSilent() {
             return state == State.UNREACHABLE || state == State.OPTED_OUT;
+        }
+
+        boolean isUnreachableSince(long sinceMillis) {
+            return state == State.UNREACHABLE && lastFailedProbeMillis >= sinceMillis;
         }
 
         boolean isCleared() {
@@ -205,19 +212,24 @@ final class DepartureTracker {
         });
     }
 
-    /** Probes some suspects without waiting for their intervals, because a partition may have ended. A reply makes the others due. */
-    void expediteProbes() {
-        int vacancyCount = Math.min(MAX_EXPEDITED_PROBE_COUNT, getVacancyCount(QueryClass.SUSPECT));
+    /** Probes some suspects without waiting for their intervals, because a partition may have ended. A reply makes the others due, and runs {@code returnListener}. */
+    void expediteProbes(Runnable returnListener) {
+        // In a large table, unverified reports fill the queue of the suspects' probes for minutes.
+        boolean small = RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL;
+        QueryClass queryClass = small ? QueryClass.SUSPECT : QueryClass.COUNT;
+        int vacancyCount = Math.min(
+                small ? MAX_EXPEDITED_PROBE_COUNT : LARGE_TABLE_EXPEDITED_PROBE_COUNT, getVacancyCount(queryClass));
         List<Suspect> uncleared = suspects.values().stream()
-                .filter(suspect -> !suspect.isCleared())
+                .filter(suspect -> small ? !suspect.isCleared() : suspect.isSilent())
                 .toList();
 
         // A batch would end only at the timeout of the members that are still silent.
         for (Suspect suspect : context.drawSample(uncleared, vacancyCount)) {
-            prober.probePeers(QueryClass.SUSPECT, List.of(suspect.member.getContact()), 1, result -> {
+            prober.probePeers(queryClass, List.of(suspect.member.getContact()), 1, result -> {
                 if (suspect.isSilent() && result.isServing(suspect.getPosition())) {
                     long dueMillis = context.getMonotonicMillis() - MAX_PROBE_INTERVAL_MILLIS;
                     uncleared.stream().filter(Suspect::isSilent).forEach(other -> other.probeMillis = dueMillis);
+                    returnListener.run();
                 }
                 recordProbe(suspect, result);
             });
@@ -287,8 +299,13 @@ final class DepartureTracker {
     }
 
     boolean isUnreachable(long position) {
+        return isUnreachableSince(position, Long.MIN_VALUE);
+    }
+
+    /** Returns whether the member at {@code position} is unreachable, by a probe sent at the monotonic time {@code sinceMillis} or later. */
+    boolean isUnreachableSince(long position, long sinceMillis) {
         Suspect suspect = suspects.get(position);
-        return suspect != null && suspect.state == State.UNREACHABLE;
+        return suspect != null && suspect.isUnreachableSince(sinceMillis);
     }
 
     boolean isOptedOut(long position) {
@@ -301,10 +318,13 @@ final class DepartureTracker {
     }
 
     TableReachability getReachability(FloodfillTable table) {
-        return new TableReachability(table.size(), (int) suspects.values().stream()
-                .filter(suspect ->
-                        suspect.state == State.UNREACHABLE && table.findFloodfill(suspect.member.getPosition()) != null)
-                .count());
+        return getReachabilitySince(table, Long.MIN_VALUE);
+    }
+
+    /** Counts a member as silent only if it has failed a probe that was sent at the monotonic time {@code sinceMillis} or later. */
+    TableReachability getReachabilitySince(FloodfillTable table, long sinceMillis) {
+        return new TableReachability(table.size(), (int) countSuspects(suspect ->
+                suspect.isUnreachableSince(sinceMillis) && table.findFloodfill(suspect.getPosition()) != null));
     }
 
     /** Returns the positions of the members that are probed as suspects. */

@@ -208,7 +208,7 @@ public final class RosterMaintainer {
 
     /** Checks at once whether the silent members are back. */
     public void expediteProbes() {
-        departures.expediteProbes();
+        departures.expediteProbes(contact::handleSuspectReturn);
     }
 
     public List<Long> getCandidatePositions() {
