@@ -152,6 +152,7 @@ each decision; [docs](../docs) has the current ones.
 - [Pacing repairs](repair-pacing.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)
+- [An independent check of the membership budget](bounded-membership-check.md)
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)
 - [Keeping CI's result a function of the commit](intermittent-tests.md)
 - [Testing an upgrade on the files of release 0.1.0](upgrade-fixture.md)
