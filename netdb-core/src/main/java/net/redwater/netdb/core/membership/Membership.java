@@ -115,7 +115,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 environment,
                 network,
                 identity,
-                new QueryBudget(environment, clock::getRunningMillis, directChannel),
+                new QueryBudget(environment, directChannel),
                 admission,
                 budget,
                 cache,

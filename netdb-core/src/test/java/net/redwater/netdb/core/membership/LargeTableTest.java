@@ -76,7 +76,7 @@ class LargeTableTest {
 
     /** A forward step passes for a suspend, which advances the monotonic clock. */
     @Test
-    void clockStepsDoNotRefillTheBudget() {
+    void sharedClockStepDoesNotRefillTheBudget() {
         MembershipRouter router = cluster.getRouter(0);
         Counter sentQueries =
                 router.getHost().getEnvironment().metrics().getCounter(Exchange.MEMBERSHIP_QUERY_COUNTER, "");
@@ -84,10 +84,8 @@ class LargeTableTest {
         cluster.advanceTime(10_000);
         long initialCount = sentQueries.getValue();
 
-        for (int step = 1; step <= 10; step++) {
-            router.getHost().setClockOffsetMillis(step * 3_600_000L);
-            cluster.advanceTime(999);
-        }
+        cluster.getRunningRouters().forEach(other -> other.getHost().setClockOffsetMillis(3_600_000));
+        cluster.advanceTime(9999);
 
         assertThat(sentQueries.getValue() - initialCount).isBetween(200L, 300L);
     }

@@ -77,7 +77,10 @@ final class DepartureTracker {
         long firstFailureMillis;
         long firstFailureRunningMillis;
         long lastFailedProbeMillis = Long.MIN_VALUE / 2;
+
+        /** When the latest final probe was sent, or {@link Long#MAX_VALUE} until it has ended. */
         long finalProbeMillis = Long.MIN_VALUE / 2;
+
         long nextIndirectProbeMillis = Long.MIN_VALUE;
         int failureCount;
 
@@ -237,13 +240,13 @@ final class DepartureTracker {
     }
 
     /** Returns the positions of the silent members for which an indirect probe is due, and notes that it is being sent. */
-    List<Long> takeIndirectProbeTargets(boolean removalAllowed, int maxCount) {
+    List<Long> takeIndirectProbeTargets(LongPredicate needsCheck, int maxCount) {
         long nowMillis = context.getMonotonicMillis();
         List<Long> targets = new ArrayList<>();
         for (Suspect suspect : suspects.values()) {
             if (suspect.isSilent()
                     && nowMillis >= suspect.nextIndirectProbeMillis
-                    && (!suspect.corroborated || (removalAllowed && isRemovalNear(suspect)))
+                    && (!suspect.corroborated || (needsCheck.test(suspect.getPosition()) && isRemovalNear(suspect)))
                     && targets.size() < maxCount) {
                 suspect.nextIndirectProbeMillis = nowMillis + INDIRECT_PROBE_INTERVAL_MILLIS;
                 targets.add(suspect.member.getPosition());
@@ -353,6 +356,14 @@ final class DepartureTracker {
                 && (suspect.state == State.OPTED_OUT || nowMillis - heldMillis >= MIN_SILENCE_MILLIS));
     }
 
+    /** Returns the number of silent members whose positions {@code needsEvidence} accepts, while final probes wait for the budget. */
+    long countFinalProbeBacklog(LongPredicate needsEvidence) {
+        return context.channel().countWaitingQueries(QueryClass.FINAL_PROBE) == 0
+                ? 0
+                : countSuspects(suspect ->
+                        suspect.isSilent() && isRemovalNear(suspect) && needsEvidence.test(suspect.getPosition()));
+    }
+
     /** Returns whether {@code member} has failed a probe that was sent within the last {@code maxAgeMillis}. */
     boolean hasFailedProbeWithin(Member member, long maxAgeMillis) {
         Suspect suspect = suspects.get(member.getPosition());
@@ -414,7 +425,7 @@ final class DepartureTracker {
         long nowMillis = context.getMonotonicMillis();
         return suspect.failureCount > 0
                 && nowMillis - suspect.firstFailureMillis >= MIN_SILENCE_MILLIS - MembershipContext.TIMEOUT_MILLIS
-                && nowMillis - suspect.finalProbeMillis >= SlotSchedule.SLOT_MILLIS;
+                && suspect.finalProbeMillis <= nowMillis - SlotSchedule.SLOT_MILLIS;
     }
 
     private int getVacancyCount(QueryClass queryClass) {
@@ -425,10 +436,15 @@ final class DepartureTracker {
         for (Suspect suspect : targets) {
             suspect.probeMillis = context.getMonotonicMillis();
             if (queryClass == QueryClass.FINAL_PROBE) {
-                suspect.finalProbeMillis = suspect.probeMillis;
+                suspect.finalProbeMillis = Long.MAX_VALUE;
             }
         }
-        prober.probeEach(queryClass, targets, suspect -> suspect.member.getContact(), this::recordProbe);
+        prober.probeEach(queryClass, targets, suspect -> suspect.member.getContact(), (suspect, result) -> {
+            if (queryClass == QueryClass.FINAL_PROBE) {
+                suspect.finalProbeMillis = result.sendMillis();
+            }
+            recordProbe(suspect, result);
+        });
     }
 
     private long getPreparationMillis(Suspect suspect) {

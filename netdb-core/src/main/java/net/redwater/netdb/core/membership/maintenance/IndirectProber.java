@@ -48,10 +48,10 @@ public final class IndirectProber {
         this.departures = departures;
     }
 
-    /** Renews the budget, and sends the indirect probes that are due. */
-    void handleTick(boolean removalAllowed) {
+    /** Renews the budget, and sends the indirect probes that are due. A corroborated silence is checked only if {@code needsCheck} accepts the position. */
+    void handleTick(LongPredicate needsCheck) {
         probeBudget = MAX_PROBES_PER_TICK;
-        List<Long> positions = departures.takeIndirectProbeTargets(removalAllowed, MAX_MEMBER_COUNT);
+        List<Long> positions = departures.takeIndirectProbeTargets(needsCheck, MAX_MEMBER_COUNT);
         if (positions.isEmpty()) {
             return;
         }

@@ -34,7 +34,7 @@ final class RemovalAgreement {
 
     /** What the counts so far have shown about a member that is still silent. */
     private enum Failure {
-        /** Too few of a bounded sample have confirmed. Others may only have been late. */
+        /** Too few of a sample have confirmed that was bounded, or has ended for other members. Others may only have been late. */
         UNPROVED,
         REFUSED
     }
@@ -78,6 +78,11 @@ final class RemovalAgreement {
         return failures.containsValue(Failure.REFUSED);
     }
 
+    /** Returns whether too few members have confirmed the removal of the member at {@code position} in a repeated count. */
+    boolean isRefused(long position) {
+        return failures.get(local.getRoster().findMember(position)) == Failure.REFUSED;
+    }
+
     /** Returns whether the removal of the member at {@code position} needs a failed probe to be prepared or completed. */
     boolean needsEvidence(long position) {
         return !preparedRemovals.isConfirmed(position)
@@ -94,6 +99,11 @@ final class RemovalAgreement {
     void proposeRemovals(List<Member> dueMembers) {
         firstCounts.waitingMembers.clear();
         repeatedCounts.waitingMembers.clear();
+        if (departures.countFinalProbeBacklog(position -> !preparedRemovals.isPending(position))
+                > QuorumProbe.MAX_QUESTION_COUNT) {
+            // The others are as far behind, so a count would fail, and halve the rate of the probes.
+            return;
+        }
         dueMembers.stream()
                 .filter(member -> !firstCounts.countedMembers.contains(member)
                         && !repeatedCounts.countedMembers.contains(member)
@@ -124,7 +134,7 @@ final class RemovalAgreement {
         FloodfillTable table = local.getTable();
         QuorumProbe.Effort effort = RemovalSchedule.of(table) == RemovalSchedule.SMALL
                 ? QuorumProbe.Effort.REPEATING
-                : queue.equals(firstCounts) ? QuorumProbe.Effort.BOUNDED : QuorumProbe.Effort.EXHAUSTIVE;
+                : queue.equals(firstCounts) ? QuorumProbe.Effort.BOUNDED : QuorumProbe.Effort.BOUNDED_AFTER_A_PROOF;
         long endMillis = context.getMonotonicMillis() + RemovalSchedule.getCountTimeoutMillis(table.size());
         QuorumProbe.Questions questions = QuorumProbe.Questions.create(
                 MembershipMessage.CHECK_REMOVAL,
@@ -147,7 +157,10 @@ final class RemovalAgreement {
                 confirmed -> finishCount(
                         queue,
                         confirmed,
-                        effort == QuorumProbe.Effort.BOUNDED ? Failure.UNPROVED : Failure.REFUSED,
+                        effort == QuorumProbe.Effort.REPEATING
+                                        || (effort == QuorumProbe.Effort.BOUNDED_AFTER_A_PROOF && confirmed.isEmpty())
+                                ? Failure.REFUSED
+                                : Failure.UNPROVED,
                         endMillis));
     }
 

@@ -339,7 +339,12 @@ public final class RosterMaintainer {
         departures.probeSuspects(guard.allowsPreparation(), removalAgreement::needsEvidence);
         gossip.setGossip(
                 new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
-        indirectProber.handleTick(guard.isOpen());
+        // Hundreds of prepared removals would keep a quarter of the budget busy, and their counts ask the others
+        // anyway.
+        indirectProber.handleTick(position -> guard.isOpen()
+                && (RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL
+                        || !preparedRemovals.isPending(position)
+                        || removalAgreement.isRefused(position)));
         long currentSlotMillis = SlotSchedule.roundDownToSlot(context.getSlotClockMillis());
         // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
         if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - SlotSchedule.SLOT_MILLIS) {

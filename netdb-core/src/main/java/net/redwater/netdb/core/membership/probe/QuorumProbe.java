@@ -53,6 +53,8 @@ public final class QuorumProbe {
         BOUNDED,
         /** It asks members until the result is proved, and again after {@code BUSY}, which is neither silence nor an answer (O4). */
         EXHAUSTIVE,
+        /** Like {@link #EXHAUSTIVE} until one question is proved. The others then get half as many members again, or that proof would expire. */
+        BOUNDED_AFTER_A_PROOF,
         /** Like {@link #EXHAUSTIVE}, but it also asks a member again that disagrees, because that may be about to agree. */
         REPEATING
     }
@@ -224,15 +226,25 @@ public final class QuorumProbe {
                         BOUNDED_SAMPLE_FACTOR * SampleProof.findMinSampleSize(members.size(), quorumSize))
                 : members.size();
         population = context.drawSample(members, members.size());
+        limitSample(maxSampleSize);
+        advanceCount();
+    }
+
+    private void limitSample(int sampleSize) {
+        maxSampleSize = Math.min(maxSampleSize, sampleSize);
         fatalFailureCount =
                 maxSampleSize + 1 - SampleProof.findMinAgreementCount(population.size(), quorumSize, maxSampleSize);
-        advanceCount();
     }
 
     private void advanceCount() {
         while (true) {
             updateVerdicts();
             List<Verdict> current = Arrays.asList(verdicts);
+            if (effort == Effort.BOUNDED_AFTER_A_PROOF && current.contains(Verdict.REACHED)) {
+                effort = Effort.BOUNDED;
+                limitSample(askedCount + askedCount / 2);
+                continue;
+            }
             boolean needsSample = current.contains(Verdict.NEEDS_SAMPLE);
             if (!needsSample && !current.contains(Verdict.NEEDS_REPLIES)) {
                 finishCount();

@@ -2,10 +2,10 @@ package net.redwater.netdb.core.membership.state;
 
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.DirectChannel;
@@ -13,6 +13,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.overload.LeakyBucket;
 import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
@@ -85,13 +86,19 @@ public final class QueryBudget implements Channel {
 
     private static final class ClassQueue {
         final QueryClass queryClass;
+        final Counter sentQueries;
         final Queue<Submission> submissions = new ArrayDeque<>(0);
         int queryCount;
 
         /** The queries sent, divided by the weight. The waiting class with the lowest value sends next. */
         double virtualTime;
 
-        ClassQueue(QueryClass queryClass) {
+        ClassQueue(QueryClass queryClass, Environment environment) {
+            sentQueries = environment
+                    .metrics()
+                    .getCounter(
+                            "membership_" + queryClass.name().toLowerCase(Locale.ROOT) + "_queries",
+                            "First transmissions of one class of a floodfill's membership queries.");
             this.queryClass = queryClass;
         }
 
@@ -101,7 +108,7 @@ public final class QueryBudget implements Channel {
     }
 
     private final Environment environment;
-    private final LongSupplier runningMillis;
+
     private final DirectChannel channel;
     private final LeakyBucket recentQueries;
     private final LeakyBucket recentDeferrableQueries;
@@ -110,13 +117,11 @@ public final class QueryBudget implements Channel {
     private Cancellable timer = Cancellable.NONE;
     private double virtualTime;
 
-    /** {@code runningMillis} omits suspends, for which a step of the system clock can pass. */
-    public QueryBudget(Environment environment, LongSupplier runningMillis, DirectChannel channel) {
-        this.runningMillis = runningMillis;
+    public QueryBudget(Environment environment, DirectChannel channel) {
         this.environment = environment;
         this.channel = channel;
-        recentQueries = new LeakyBucket(QUERIES_PER_MILLISECOND, runningMillis.getAsLong());
-        recentDeferrableQueries = new LeakyBucket(DEFERRABLE_QUERIES_PER_MILLISECOND, runningMillis.getAsLong());
+        recentQueries = new LeakyBucket(QUERIES_PER_MILLISECOND, getRunningMillis());
+        recentDeferrableQueries = new LeakyBucket(DEFERRABLE_QUERIES_PER_MILLISECOND, getRunningMillis());
     }
 
     public void setModeSupplier(Supplier<Mode> supplier) {
@@ -140,7 +145,7 @@ public final class QueryBudget implements Channel {
                     queryCount -> mode.get() == Mode.UNLIMITED,
                     response -> listener.handleResponse(response, nowMillis));
         }
-        ClassQueue queue = queues.computeIfAbsent(queryClass, ClassQueue::new);
+        ClassQueue queue = queues.computeIfAbsent(queryClass, key -> new ClassQueue(key, environment));
         if (queue.submissions.size() == MAX_QUEUE_LENGTH) {
             return environment.scheduler().schedule(0, () -> listener.handleResponse(Response.RELAY_BUSY, nowMillis));
         }
@@ -163,7 +168,7 @@ public final class QueryBudget implements Channel {
         boolean overloaded = mode.get() == Mode.LARGE_TABLE_OVERLOADED;
         for (ClassQueue queue = selectQueue(overloaded); queue != null; queue = selectQueue(overloaded)) {
             Submission submission = queue.submissions.element();
-            long nowMillis = runningMillis.getAsLong();
+            long nowMillis = getRunningMillis();
             if (!recentQueries.addWithinCapacity(submission.queryCount, queue.getCapacity(), nowMillis)) {
                 double excess = recentQueries.getLevel(nowMillis) + submission.queryCount - queue.getCapacity();
                 timer = environment
@@ -178,6 +183,9 @@ public final class QueryBudget implements Channel {
             queue.queryCount -= submission.queryCount;
             virtualTime = Math.max(virtualTime, queue.virtualTime);
             queue.virtualTime += (double) submission.queryCount / queue.queryClass.getWeight();
+            for (int index = 0; index < submission.queryCount; index++) {
+                queue.sentQueries.increment();
+            }
             long sendMillis = getNowMillis();
             submission.exchange = channel.send(
                     submission.request,
@@ -193,7 +201,7 @@ public final class QueryBudget implements Channel {
 
     private @Nullable ClassQueue selectQueue(boolean overloaded) {
         boolean deferring =
-                overloaded && recentDeferrableQueries.getLevel(runningMillis.getAsLong()) >= DEFERRABLE_BURST_COUNT;
+                overloaded && recentDeferrableQueries.getLevel(getRunningMillis()) >= DEFERRABLE_BURST_COUNT;
         ClassQueue selected = null;
         for (ClassQueue queue : queues.values()) {
             if (!queue.submissions.isEmpty()
@@ -205,14 +213,20 @@ public final class QueryBudget implements Channel {
         return selected;
     }
 
-    /** Only a poll's retransmissions precede waiting requests. */
+    /** A poll's retransmissions precede waiting requests. So do those of a large table's removals, where one loss costs a count many further queries. */
     private boolean tryAcquireExtraQueries(ClassQueue queue, int queryCount) {
         boolean allowed = switch (queue.queryClass) {
             case POLL -> true;
+            case REMOVAL_COUNT -> mode.get() == Mode.LARGE_TABLE || selectQueue(false) == null;
             case SUSPECT, FINAL_PROBE, RECHECK -> mode.get() == Mode.SMALL_TABLE && selectQueue(false) == null;
             default -> selectQueue(false) == null;
         };
-        return allowed && recentQueries.addWithinCapacity(queryCount, queue.getCapacity(), runningMillis.getAsLong());
+        return allowed && recentQueries.addWithinCapacity(queryCount, queue.getCapacity(), getRunningMillis());
+    }
+
+    /** Omits suspends, for which a step of the system clock can pass. */
+    private long getRunningMillis() {
+        return environment.clock().getRunningMillis();
     }
 
     private long getNowMillis() {

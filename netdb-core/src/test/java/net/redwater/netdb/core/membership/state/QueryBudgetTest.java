@@ -24,10 +24,8 @@ class QueryBudgetTest {
     private final List<Response> responses = new ArrayList<>();
     private final Contact peer = Contact.of(
             RouterIdentity.derive(network.getCrypto(), new byte[CryptoSuite.KEY_BYTES]), Endpoint.ofIpv4(1, 1));
-    private final QueryBudget budget = new QueryBudget(
-            network.addHost().getEnvironment(),
-            network.getScheduler()::getMonotonicMillis,
-            (request, limit, callback) -> {
+    private final QueryBudget budget =
+            new QueryBudget(network.addHost().getEnvironment(), (request, limit, callback) -> {
                 sentClasses.add(List.of(QueryClass.values())
                         .get(request.targets().get(0).payload()[0]));
                 extraQueryLimits.add(limit);
