@@ -32,6 +32,7 @@ final class QueryServer {
     private final Counter receivedQueries;
     private final Counter expiredQueries;
     private final Counter replayedQueries;
+    private final Counter unsupportedQueries;
     private VersionRange ownVersions = VersionRange.SUPPORTED;
 
     QueryServer(
@@ -53,6 +54,9 @@ final class QueryServer {
         expiredQueries = environment.metrics().getCounter("queries_expired", "Queries dropped because of their time.");
         replayedQueries =
                 environment.metrics().getCounter("queries_replayed", "Queries dropped because they were seen before.");
+        unsupportedQueries = environment
+                .metrics()
+                .getCounter("queries_unsupported", "Queries of a type that this release does not serve.");
     }
 
     void setOwnVersions(VersionRange versions) {
@@ -109,11 +113,7 @@ final class QueryServer {
         try {
             dispatchQuery(query, QueryNonces.isExpiring(datagram.nonce()));
         } catch (UnsupportedMessageException exception) {
-            // Created on first use, because most routers never need it.
-            context.environment()
-                    .metrics()
-                    .getCounter("queries_unsupported", "Queries of a type that this release does not serve.")
-                    .increment();
+            unsupportedQueries.increment();
             query.refuseAsUnsupported(ownVersions.toExtensions());
         }
         if (query.isShed()) {
