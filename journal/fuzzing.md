@@ -39,6 +39,7 @@ harness and the simulator. Jazzer's line report showed 0 for classes that every 
 | Target | Finding | Fix | Test |
 |---|---|---|---|
 | `storage` | A truncated row of `VERSIONS` threw out of the router. | The row is deleted at the start. | `VersionMemoryTest` |
+| `storage` | A stored time with trailing bytes was accepted, and counted as a backward step. | The row is ignored. A well-formed one [still counts](replaced-tests.md#an-edited-verified-time). | `StoredTimeTest` |
 | `text` | The TOML library throws `NullPointerException` or `AssertionError` on some invalid tables. | `TomlFile` reports invalid TOML. | `TomlFileTest` |
 | `datagrams` | The testbed's `HostileRelay` threw on malformed datagrams. One router was left without relays. | It passes them on. | `FuzzTargetTest` |
 | `plaintexts` | The harness itself sent oversized datagrams. | It truncates them. | None |

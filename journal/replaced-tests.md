@@ -667,3 +667,15 @@ Its 30 s remain empirical. In seed 588 the late publishes never sign: their look
 
 **Recorded removals.** Up to 100 floodfills the checker's bounds are unchanged. Above, a save's quorum is checked more strictly until the first removal. It is **weaker** from 120 s until 30 s after the last removal, at most 600 s:
 a silent member's acknowledgment still counts, as it does in the tables that list it. A member that nobody removed stayed listed beyond the 600 s, and so excused failed calls without end. `RemovalEstimatorTest` now covers that.
+
+## An edited verified time
+
+The fuzz target `storage` failed on a `VERIFIED_TIME` row of 11 bytes, whose first 8 were 407,226 s ahead. That was a defect, also of `e02cbef9`: such a row is now ignored.
+The same time in 8 bytes is exactly what a floodfill loads after a real backward step of all clocks, for which `UNAVAILABLE` is [specified](../docs/protocol/time.md#lookups).
+On both commits it fails that floodfill's lookup and none of the other 9 routers'. The target edits rows above their checksums, so it can produce that value.
+
+| Test | Before | Now |
+|---|---|---|
+| Fuzz target `storage`, and `FuzzTargetTest.lookupsSucceedAfterMalformedStoredValues` | Every router returns `FOUND` | The same, with one exception: a router that loaded an edited `VERIFIED_TIME` of 8 bytes may return `UNAVAILABLE` with the message of a backward step, if the stated step is that value's offset, or up to 10 s less for the verification. Seeds and input counts are unchanged. |
+
+The exception does not cover the input that failed. `StoredTimeTest` requires both outcomes.

@@ -1,10 +1,12 @@
 package net.redwater.netdb.fuzz;
 
 import java.util.Arrays;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Transport;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 
 /** Feeds malformed input to the routers of one simulated network, between {@link #start} and {@link #stop}. */
 abstract class Injector implements NodeCustomizer {
@@ -30,6 +32,11 @@ abstract class Injector implements NodeCustomizer {
         return (destination, datagram) -> environment
                 .transport()
                 .send(destination, Arrays.copyOf(datagram, Math.min(datagram.length, Transport.MAX_DATAGRAM_BYTES)));
+    }
+
+    /** Returns whether the edits have made {@code result}, instead of the record, the documented result of a lookup by {@code router}. */
+    boolean isExpectedFailure(SimulatedRouter router, OperationResult.Unavailable result) {
+        return false;
     }
 
     /** Called between the steps of the workload, for input that is not an edit of a message in transit. */

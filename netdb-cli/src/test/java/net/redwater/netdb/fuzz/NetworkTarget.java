@@ -14,7 +14,7 @@ import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 
 /**
  * Runs a workload on a new simulated network while an {@link Injector} is active. No exception may escape from a router,
- * and afterwards every router must find a newly published record.
+ * and afterwards every router must find a newly published record, except for {@link Injector#isExpectedFailure}.
  */
 record NetworkTarget(Supplier<Injector> injectorFactory) implements FuzzTarget {
     private static final int FLOODFILL_COUNT = 6;
@@ -52,7 +52,7 @@ record NetworkTarget(Supplier<Injector> injectorFactory) implements FuzzTarget {
         injector.stop();
 
         network.runUntilHealthy();
-        assertLookupsSucceed(network);
+        assertLookupsSucceed(network, injector);
     }
 
     @Override
@@ -80,12 +80,14 @@ record NetworkTarget(Supplier<Injector> injectorFactory) implements FuzzTarget {
         }
     }
 
-    private static void assertLookupsSucceed(SimulatedNetwork network) {
+    private static void assertLookupsSucceed(SimulatedNetwork network, Injector injector) {
         ServiceIdentity service = network.createService();
         network.getRouter(FLOODFILL_COUNT).publish(service, network.createRecord());
         for (SimulatedRouter router : network.getRouters()) {
             OperationResult result = router.lookup(service.address());
-            if (!(result instanceof OperationResult.Found)) {
+            boolean isExpectedFailure = result instanceof OperationResult.Unavailable unavailable
+                    && injector.isExpectedFailure(router, unavailable);
+            if (!(result instanceof OperationResult.Found) && !isExpectedFailure) {
                 throw new AssertionError("lookup by " + router + " returned " + result);
             }
         }

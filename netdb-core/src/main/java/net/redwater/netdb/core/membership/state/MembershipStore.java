@@ -62,7 +62,12 @@ public final class MembershipStore {
     }
 
     public List<Long> loadTimes(RowKind kind) {
-        return load(kind, bytes -> Member.readTime(new ByteReader(bytes)));
+        return load(kind, bytes -> {
+            ByteReader reader = new ByteReader(bytes);
+            long wallMillis = Member.readTime(reader);
+            reader.requireEnd();
+            return wallMillis;
+        });
     }
 
     public void putTime(RowKind kind, long wallMillis) {
