@@ -121,12 +121,25 @@ public final class ScenarioFile {
                 section.getDouble("cold_factor", 1, 100, defaults.coldFactor()),
                 parseDuration(section, "warmup_work", 1, defaults.warmupWorkMillis()),
                 section.getBoolean("link_timers", defaults.linkTimers()),
+                section.getInt("transit_us", 0, 1_000_000, 0),
                 new ProcessorSettings.Steal(
                         periodMillis,
                         steal.getDurationMillis(
                                 "duration", 0, periodMillis, defaults.steal().durationMillis()),
                         steal.getDouble("percent", 0, 99, defaults.steal().percent())),
+                parseStalls(section.getSection("stalls")),
                 parseImpairments(section));
+    }
+
+    private static ProcessorSettings.Stalls parseStalls(TomlSection section) {
+        ProcessorSettings.Stalls defaults = ProcessorSettings.DEFAULT.stalls();
+        double medianPercent = section.getDouble("median_percent", 0, 99, defaults.medianPercent());
+        double p90Percent = section.getDouble("p90_percent", medianPercent, medianPercent == 0 ? 0 : 99, medianPercent);
+        return new ProcessorSettings.Stalls(
+                medianPercent,
+                p90Percent,
+                section.getDouble("max_percent", p90Percent, 99, Math.max(p90Percent, defaults.maxPercent())),
+                parseDuration(section, "duration", 1, defaults.meanDurationMillis()));
     }
 
     private static ProcessorSettings.Impairments parseImpairments(TomlSection processor) {

@@ -31,7 +31,9 @@ public record ProcessorModel(int hostCount, int datagramMicros) {
                 settings.coldFactor(),
                 settings.warmupWorkMillis(),
                 settings.linkTimers(),
+                settings.transitMicros(),
                 settings.steal(),
+                settings.stalls(),
                 settings.impairments());
     }
 }

@@ -75,12 +75,15 @@ final class SimulatedHost implements ScenarioHost {
     public RouterHost createRouterHost(int routerIndex) {
         int processorIndex = getProcessorIndex(routerIndex);
         if (processorIndex == processors.size()) {
-            double exponent = new SplittableRandom(SeedMixer.deriveSeed(~seed, processorIndex)).nextDouble() - 0.5;
+            SplittableRandom random = new SplittableRandom(SeedMixer.deriveSeed(~seed, processorIndex));
+            double exponent = random.nextDouble() - 0.5;
             processors.add(new SimulatedProcessor(
                     engine.createProcess(),
                     processorSettings,
                     StrictMath.pow(processorSettings.speedRatio(), exponent)
-                            * impairedHosts.getCostFactor(processorIndex)));
+                            * impairedHosts.getCostFactor(processorIndex),
+                    new StallSchedule(
+                            processorSettings.stalls(), processorIndex, random.nextLong(), engine.getNowMicros())));
         }
         SimulatedProcessor processor = processors.get(processorIndex);
         SimulatedRouterHost routerHost = new SimulatedRouterHost(

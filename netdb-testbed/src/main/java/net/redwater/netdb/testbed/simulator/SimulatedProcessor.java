@@ -30,6 +30,7 @@ final class SimulatedProcessor {
     private final LogicalProcess process;
     private final ProcessorSettings settings;
     private final double hostCostFactor;
+    private final StallSchedule stalls;
     private final Queue<Runnable> tasks = new ArrayDeque<>(0);
     private long busyUntilMicros;
     private long lagMicros;
@@ -42,7 +43,9 @@ final class SimulatedProcessor {
     private double workMicros;
 
     /** {@code hostCostFactor} is this host's costs divided by those of the median host. */
-    SimulatedProcessor(LogicalProcess process, ProcessorSettings settings, double hostCostFactor) {
+    SimulatedProcessor(
+            LogicalProcess process, ProcessorSettings settings, double hostCostFactor, StallSchedule stalls) {
+        this.stalls = stalls;
         this.process = process;
         this.settings = settings;
         this.hostCostFactor = hostCostFactor;
@@ -134,6 +137,10 @@ final class SimulatedProcessor {
         return settings.linkTimers() ? lagMicros : 0;
     }
 
+    long getTransitMicros() {
+        return settings.transitMicros();
+    }
+
     /** Returns the cost of {@code operation} in X25519 agreements, as measured with the production libraries. */
     private static double getRelativeCost(PublicKeyOperation operation) {
         return switch (operation) {
@@ -144,7 +151,14 @@ final class SimulatedProcessor {
     }
 
     private boolean isIdle() {
-        return tasks.isEmpty() && busyUntilMicros <= process.getNowMicros();
+        return tasks.isEmpty() && canRunTask();
+    }
+
+    private boolean canRunTask() {
+        if (busyUntilMicros <= process.getNowMicros()) {
+            busyUntilMicros = stalls.computeEndMicros(process.getNowMicros(), 0);
+        }
+        return busyUntilMicros <= process.getNowMicros();
     }
 
     private void chargeWork(double micros) {
@@ -153,9 +167,9 @@ final class SimulatedProcessor {
         }
         long startMicros = Math.max(busyUntilMicros, process.getNowMicros());
         double factor = hostCostFactor * getColdFactor() * settings.steal().getCostFactor(startMicros / 1000);
-        busyUntilMicros = startMicros + Math.round(micros * factor);
+        busyUntilMicros = stalls.computeEndMicros(startMicros, Math.round(micros * factor));
         sampledWorkMicros += micros;
-        sampledBusyMicros += micros * factor;
+        sampledBusyMicros += micros * factor / (1 - stalls.getShare());
         workMicros += runningRouterCount > 0 ? micros : 0;
     }
 
@@ -183,7 +197,7 @@ final class SimulatedProcessor {
     }
 
     private void runDueTasks() {
-        while (!tasks.isEmpty() && busyUntilMicros <= process.getNowMicros()) {
+        while (!tasks.isEmpty() && canRunTask()) {
             tasks.remove().run();
         }
         if (!tasks.isEmpty()) {

@@ -87,7 +87,7 @@ final class SimulatedRouterHost implements RouterHost {
         if (network.isLinkMissing(routerIndex, destinationIndex)) {
             return;
         }
-        long transitMicros = Math.max(0, SimulatedHost.MIN_DELAY_MICROS - delayMicros);
+        long transitMicros = Math.max(processor.getTransitMicros(), SimulatedHost.MIN_DELAY_MICROS - delayMicros);
         long lagMicros = processor.getLinkTimerLagMicros();
         CausalPath arrivalPath = path == null
                 ? null

@@ -94,7 +94,9 @@ class LookupBurstTest {
                         1,
                         1,
                         false,
+                        defaults.transitMicros(),
                         defaults.steal(),
+                        defaults.stalls(),
                         defaults.impairments())));
         List<ServiceIdentity> services = publishServices();
         origin.start();

@@ -101,7 +101,11 @@ class SimulatedProcessorTest {
                 load = { lookups_per_second = 0 }
                 processor = { %s }
                 """.formatted(keys));
-        SimulatedProcessor processor = new SimulatedProcessor(engine.createProcess(), scenario.processor(), 1);
+        SimulatedProcessor processor = new SimulatedProcessor(
+                engine.createProcess(),
+                scenario.processor(),
+                1,
+                new StallSchedule(scenario.processor().stalls(), 0, 1, 0));
         processor.recordRouterState(true);
         return processor;
     }
