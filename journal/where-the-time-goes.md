@@ -10,3 +10,9 @@ Only many machines can answer these, because one machine carries about a tenth o
 3. Where does it saturate without a crash? The earlier run had no such control.
 
 The smallest cluster that carries twice the peak has 128 machines with 4 cores.
+
+The first run left two more, for a second cluster of that size:
+
+4. After its crash, lookups were slower than those of e02cbef9 had been. Was that the machines, the earlier overload, or our changes? Only
+   both commits on the same machines can tell.
+5. When do removals complete on saturated machines? The first run's record of them was lost, and the simulator does not show the delay.
