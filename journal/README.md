@@ -3,6 +3,10 @@
 One page per design decision: the problem, the options with their numbers, and what failed. Figures date from the time of
 each decision; [docs](../docs) has the current ones.
 
+## At full size
+
+- [Where a lookup's time goes](where-the-time-goes.md)
+
 ## Directory
 
 - [The publisher counts confirmations itself](publisher-counts-confirmations.md)

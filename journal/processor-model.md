@@ -91,3 +91,39 @@ With one digest per session ("Raise the default bandwidth limit to 2,048 KB/s, a
 recovers, but only after 30 s at a goodput of 26. The simulator shows 192 there.
 
 A first version of this scenario had 7,200 services on 2 cores, and a setup of the default pace. On sockets it collapsed during the setup.
+
+## Stalls: the fit to 60,000 routers
+
+At the peak, [real machines](where-the-time-goes.md) had a p50 of 578 ms and a p99 of 1,638, where this model had about 500 and 870. Their stolen time differs
+widely, from 2% on the median host to 60%, and comes in pieces. `steal` slows all hosts at once and delays no idle one. So `stalls` stops each core at random, and
+`transit_us` adds the tunnelled network. The scenario has a sixteenth of the routers and the load, and costs that load a host as a real machine was loaded.
+
+| Hosts | `datagram_us` | Stalls: median; duration | Seed | p50; p99 | Slowest 1%: late timers and queues; further attempts |
+|---|---|---|---|---|---|
+| Real | | | | 578; 1,638 | 781; 520 |
+| 128 | 340 | 4%; 30 ms | 1 | 581; 1,296 | 261; 697 |
+| 128 | 400 | 4%; 30 ms | 1 | 595; 1,480 | 208; 852 |
+| 128 | 440 | 3%; 30 ms | 1 | 602; 1,615 | 268; 897 |
+| 128 | 340 | 2.5%; 60 ms | 1, 3, **2** | 593; 1,660. 595; 1,661. **701; 8,327** | 527; 808 |
+| 156, of equal speed | 415 | 2.5%; 60 ms | 1, 4, **2** | 606; 1,765. 605; 1,789. **918; 11,321** | |
+
+Higher costs also reach the p99, but by retries, where the real tail is mostly queues; longer stalls match both. The last row is `virtual-machines.toml`. It gives each host one floodfill,
+which we guessed would end seed 2's saturation. It did not, and the cause is not traced. The fit is to one run; the second cluster had faster machines.
+
+### A false alarm
+
+After a crash of a tenth in the fourth row's scenario, seed 3 had 46 datagrams per success with the changes for [slow tunnels](slowest-tunnel.md), and 40 without. So we
+switched each off, and measured the 40 s after the crash:
+
+| Switched off | Seed 1: failed; p50; p99 | Seed 3 |
+|---|---|---|
+| Nothing | 21; 762; 5,308 | 471; 983; 8,847 |
+| The retry on withdrawal | 33; 750; 5,177 | 558; 1,012; 9,110 |
+| The second proxy | 24; 758; 5,308 | 490; 979; 8,847 |
+| Duplicates | 38; 766; 5,669 | 462; 995; 8,913 |
+| The fifth tunnel | 30; 754; 5,374 | 433; 954; 8,651 |
+| Preferred witnesses | **3,604**; 1,122; 8,913 | 420; 1,012; 8,913 |
+| All five | 28; 754; 5,177 | **6,754**; 1,122; 9,372 |
+
+No change is the cause: a run either saturates some hosts for good or does not, and one run cannot tell two variants apart. Nor does any of them gain much here. Before the crash,
+the p99 was 1,933 and 1,802 ms with all five, and 1,892 and 1,860 without. They rank tunnels by their minimum round trip, which a stalling relay does not raise.
