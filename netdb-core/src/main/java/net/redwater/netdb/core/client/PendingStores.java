@@ -13,7 +13,24 @@ final class PendingStores {
     /** In the order of their versions. */
     private final Map<RoutingKey, List<StoreOperation>> storesByRoutingKey = new HashMap<>();
 
+    /** The stores that wait for an earlier epoch. They send nothing, so they neither overtake nor delay another store. */
+    private final List<StoreOperation> deferredStores = new ArrayList<>();
+
+    void addDeferredStore(StoreOperation store) {
+        deferredStores.add(store);
+    }
+
+    /** Returns the deferred stores of lower versions under the routing key of {@code store}. */
+    List<StoreOperation> findDeferredPredecessors(StoreOperation store) {
+        return deferredStores.stream()
+                .filter(other -> other.getRoutingKey().equals(store.getRoutingKey())
+                        && other.hasSameSigner(store)
+                        && other.getVersion() < store.getVersion())
+                .toList();
+    }
+
     void addStore(StoreOperation store) {
+        deferredStores.remove(store);
         List<StoreOperation> stores =
                 storesByRoutingKey.computeIfAbsent(store.getRoutingKey(), unused -> new ArrayList<>(1));
         stores.add(store);
@@ -22,6 +39,7 @@ final class PendingStores {
     }
 
     void removeStore(StoreOperation store) {
+        deferredStores.remove(store);
         storesByRoutingKey.computeIfPresent(store.getRoutingKey(), (unused, stores) -> {
             stores.remove(store);
             return stores.isEmpty() ? null : stores;

@@ -88,6 +88,7 @@ final class PublishOperation implements StoreOperation.Listener {
                 : routingKeys.indexOf(
                         context.network().getRoutingKeyAt(crypto, record.getKey(), checkedTimeMillis.getAsLong()));
         deferredStores = checkedIndex < 0 ? List.of() : stores.subList(checkedIndex + 1, stores.size());
+        deferredStores.forEach(StoreOperation::defer);
         getStartedStores().forEach(store -> store.start(deadlineMillis));
         // Cancelled last, so that the demand for the service's tunnels is never interrupted.
         previousStores.forEach(StoreOperation::cancel);

@@ -78,6 +78,9 @@ final class StoreOperation implements AttemptScheduler.Operation {
     /** The record that this quorum holds: {@code record}, or that of a later store of the publisher. */
     private SignedRecord storedRecord;
 
+    /** The result of a later version's store that has ended while this one was deferred. */
+    private @Nullable OperationResult successorSave;
+
     /** The monotonic time until which the first attempt's response is expected. */
     private long firstResponseDueMillis = Long.MIN_VALUE;
 
@@ -101,9 +104,18 @@ final class StoreOperation implements AttemptScheduler.Operation {
                 context.environment(), new StoreQuery(routingKey, record.getStamp()), scheduler::retryNow);
     }
 
+    /** Lets a later version's save count for this store before its start. The replicas would then refuse this version. */
+    void defer() {
+        pendingStores.addDeferredStore(this);
+    }
+
     void start(long deadlineMillis) {
         pendingStores.addStore(this);
-        scheduler.start(deadlineMillis);
+        if (successorSave == null) {
+            scheduler.start(deadlineMillis);
+        } else {
+            finish(successorSave);
+        }
     }
 
     void cancel() {
@@ -354,6 +366,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
 
     private void finish(OperationResult result) {
         if (result instanceof OperationResult.Saved) {
+            pendingStores.findDeferredPredecessors(this).forEach(store -> store.successorSave = result);
             pendingStores.forEachPredecessor(
                     this,
                     store -> store.finish(store.strength.compareTo(strength) > 0 ? store.createResult() : result));

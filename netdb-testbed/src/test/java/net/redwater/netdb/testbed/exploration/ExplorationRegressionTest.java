@@ -40,6 +40,12 @@ class ExplorationRegressionTest {
         assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
     }
 
+    /** Before a rotation, a later call is saved in the next epoch while an earlier call's store for that epoch is still deferred. */
+    @Test
+    void deferredStoreEndsWithTheSaveOfALaterVersion() {
+        assertThat(ScenarioExplorer.checkSeed(1477)).isEmpty();
+    }
+
     @Test
     @KnownIssue(bug = "520", failure = "failure with the trigger", maxRunCount = 30)
     void publishJustAfterASharedBackwardStepIsSaved() {
