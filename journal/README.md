@@ -386,6 +386,8 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 501: two changes of readers do not tie one clock skew before a delegation's expiry (open)](bug-501-changes-at-a-delegation-expiry.md)
 - [Bug 502: a renewal replaces the master key's concurrent removal of a client after a record of that key (open)](bug-502-renewal-passes-a-master-removal.md)
 - [Bug 510: lookups fail after the founders lose their disks (open)](bug-510-lookups-fail-after-erased-founders.md)
+- [Bug 521: a publish's lookup leaves its store too little time (open)](bug-521-lookup-leaves-too-little-time.md)
+- [Bug 522: a deferred store misses the save of a later version](bug-522-deferred-store-misses-a-later-save.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host (open)](bug-I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)

@@ -50,8 +50,8 @@ and 5% of the floodfills report a split. With the step of 1.5, commit `e02cbef9`
 ## Where it stops
 
 On 60,000 real routers (`4cb9fccf`) membership stayed at or below 79,500 queries a second, and nothing collapsed. But the removals of a tenth did not complete while the hosts were
-saturated, and the floodfills spent their whole budget on running members after an overload. The simulator reproduced neither, with 6% loss or with 8% of 800 floodfills paused at any time.
-The counters `membership_*_queries` show the classes for the next run.
+saturated, and membership's traffic stayed high after an overload. The simulator reproduced neither, with 6% loss or with 8% of 800 floodfills paused at any time.
+In [the next run](where-the-time-goes.md), of `83d02b63` on faster machines, they completed in 100 to 171 s. Counts of removals and gossip took most of the budget, up to 30,000 and 23,000 queries a second.
 
 The loss of 28% of 2,500 floodfills is **not solved**:
 

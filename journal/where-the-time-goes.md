@@ -106,3 +106,45 @@ In all, 4,906,350 of 33,981,018 lookups and 73,672 of 289,011 publishes failed, 
 of promise 3, per key and snapshot. That figure assumes removals within 120 s, because the hosts' files lacked the real ones. Catch-ups, which follow a removal, began only 250 s after the crash.
 
 Two defects of the testbed showed only here: that loss of the removals, and `merge-reports` refusing any part with a violation of promise 3.
+
+## Second cluster: `e02cbef9`, then `83d02b63`
+
+One run of each on the same machines, 14 minutes apart, held for 245 core-hours. The scenario had no load steps before the crash: the crash came at 130 s, and the steps of 40 s from 220 s.
+The run of e02cbef9 ended at 220 s. It has no tracing, which takes about 6% of the CPU time, and its publishes skip their lookup. No answer was wrong in either.
+
+| From s | Phase | e02cbef9: failed | p50; p99 of successes | Membership queries a second | 83d02b63: failed | p50; p99 | Membership | Echoes: p50; p99 | Datagrams per success |
+|---|---|---|---|---|---|---|---|---|---|
+| 0 | Peak | 0 | 557; **1,024** | 20,000 | 45 | 561; **1,401** | 21,000 | 512; 1,489 | 29.3 (28.0) |
+| 60 | Crowd | 0 | 659; 2,327 | 51,000 | 810 | 676; 2,966 | 24,000 | 540; 2,830 | 31.6 (31.4) |
+| 100 | Peak | 46 | 565; 1,360 | 81,000 | 44 | 578; 1,696 | 33,000 | 530; 1,622 | 30.8 (32.5) |
+| 130 | A tenth has crashed | 0.21% | 610; 2,720 | 68,000 | 0.20% | 627; 3,244 | 36,000 | 543; 2,435 | 37.4 (37.5) |
+| 220 | 1.5 times | | | | 0.40% | 823; 4,719 | 58,000 | 684; 2,914 | 34.3 |
+| 260 | Twice | | | | 0.38% | 831; 3,998 | 45,000 | 706; 2,630 | 27.2 |
+| 300 | Three times | | | | 3.3% | 1,679; 6,816 | 39,000 | 1,255; 2,976 | 23.3 |
+| 340 | Peak | | | | 0.33% | 594; 2,523 | 34,000 | 538; 3,607 | 34.9 |
+
+Datagrams of e02cbef9 are in parentheses. In all, 83d02b63 failed 196,545 of 21,192,403 lookups and 6,053 of 152,691 publishes. No service lapsed. 888 failed or late calls were violations, and promise 3 had none.
+`check-host` took 12 to 35 s.
+
+**Removals complete.** The floodfills that crashed were removed 100 to 171 s later, while the load was up to twice the peak. At three times the peak, 116,000 lookups a second succeed. These machines were
+faster than the first cluster's, so this run does not show that the first one's stall is fixed.
+
+**The new code's tail was worse in every phase that both ran, and we do not know whether the code is the cause.** The machines were not the same twice: the mean lag of timers at the peak was 0.9 ms in the
+older commit's run and 2.2 ms in the newer's, and the six latest hosts of the two runs have none in common. The newer run's JVMs used 6% more CPU. Its p99 was 1,090 to 1,810 ms in six
+windows of 5 s, and the older's 975 to 1,057. [In the simulator](processor-model.md#a-false-alarm) the changes for slow tunnels neither gain nor lose on such hosts. Settling this needs short runs that alternate on one cluster,
+with echoes and stolen time for both commits.
+
+Its slowest 1% at the peak, 1,896 ms, had 555 ms of late timers and transit, 638 of further attempts, 391 of link delay, 105 of waiting for the quorum, 83 of cell repair and 73 of fsync.
+After the crash, 3,122 of their 5,651 ms were further attempts after a response without a quorum, and 946 after silence.
+
+## What stands in the way, largest first
+
+1. **Relays and replicas on stalling hosts:** 29 to 37% of the tail at the peak is their queues, and another 25 to 34% is retries. Pools rank tunnels by their minimum round trip, which a stall does not raise. The stalls
+   move between hosts within minutes, so the ranking needs recent, high quantiles.
+2. **After a crash, keys with dead replicas** are asked through one tunnel after another. That is over half of the tail, until the removal.
+3. **0.2 to 0.3% of the lookups keep failing after the removals.** Not traced; keys that lost their quorum are the likely cause.
+4. **A sudden crowd** still fails lookups in its first seconds.
+5. **CPU:** a machine saturates between 75,000 and 116,000 lookups a second for the network. Our event loops are about half of its busy time; most of the rest is the tunnelled network, which no change of ours can remove except by
+   sending fewer datagrams.
+
+The floor of these machines, a p99 of 1,489 to 2,024 ms, is itself above the target of 950 ms. A lookup can reach that only by avoiding the slow hosts, and not at all if it begins on one.
