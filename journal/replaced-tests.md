@@ -679,3 +679,4 @@ On both commits it fails that floodfill's lookup and none of the other 9 routers
 | Fuzz target `storage`, and `FuzzTargetTest.lookupsSucceedAfterMalformedStoredValues` | Every router returns `FOUND` | The same, with one exception: a router that loaded an edited `VERIFIED_TIME` of 8 bytes may return `UNAVAILABLE` with the message of a backward step, if the stated step is that value's offset, or up to 10 s less for the verification. Seeds and input counts are unchanged. |
 
 The exception does not cover the input that failed. `StoredTimeTest` requires both outcomes.
+A second reader found it as narrow as it can be: one router, one row, one message and that row's offset.
