@@ -680,3 +680,11 @@ On both commits it fails that floodfill's lookup and none of the other 9 routers
 
 The exception does not cover the input that failed. `StoredTimeTest` requires both outcomes.
 A second reader found it as narrow as it can be: one router, one row, one message and that row's offset.
+
+## Failures at 3.5 times the load
+
+`ProcessorOverloadTest.saturatedHostsKeepTheirGoodputAndRefuseTheRest` still limited one draw to 336 failed lookups, and CI's draw came to 340 after an unrelated change of timing.
+Over 40 salts the mean is 122, as it was before that change, and 109 without the changes for slow tunnels (standard error 10). CI's salt is the worst of the 40; the others range from 16 to 249.
+
+The mean of 6 runs, that one included, must now be under 224, the original limit for a single run. A single run may exceed 336, but a rise of the mean to 300 now fails almost always, where it passed
+about two of three draws (calculated from that spread).

@@ -3,6 +3,7 @@ package net.redwater.netdb.testing;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.util.Optional;
+import java.util.function.DoubleSupplier;
 import net.redwater.netdb.core.runtime.SeededRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,7 +18,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
  * Lets an extension repeat a test with other salts of the random streams. A repetition has a new instance of the test
  * class, without injected fields.
  */
-abstract class SaltedRunInterceptor implements InvocationInterceptor {
+public abstract class SaltedRunInterceptor implements InvocationInterceptor {
     /** Keeps the repetitions under nearby values of the property distinct. */
     private static final long SALT_STRIDE = 1_000_000;
 
@@ -44,6 +45,20 @@ abstract class SaltedRunInterceptor implements InvocationInterceptor {
                 }
                 throw error;
             }
+        }
+    }
+
+    /** Returns the mean of {@code measurement} over the salts of the first {@code runCount} runs. */
+    public static double measureMean(int runCount, DoubleSupplier measurement) {
+        try {
+            double sum = 0;
+            for (int runIndex = 0; runIndex < runCount; runIndex++) {
+                SALT_OFFSET.set(runIndex * SALT_STRIDE);
+                sum += measurement.getAsDouble();
+            }
+            return sum / runCount;
+        } finally {
+            SALT_OFFSET.remove();
         }
     }
 

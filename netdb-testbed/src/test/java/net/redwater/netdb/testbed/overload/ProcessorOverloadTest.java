@@ -14,6 +14,7 @@ import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testbed.simulator.SimulationOptions;
 import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
+import net.redwater.netdb.testing.SaltedRunInterceptor;
 import org.junit.jupiter.api.Test;
 
 class ProcessorOverloadTest {
@@ -63,9 +64,10 @@ class ProcessorOverloadTest {
         assertThat(peakReport.at("/lookups/failed_count").asLong())
                 .as("failures among the surge's 9,600 lookups")
                 .isLessThan(192);
-        assertThat(saturatedReport.at("/lookups/failed_count").asLong())
-                .as("failures among the surge's 11,200 lookups")
-                .isLessThan(336);
+        assertThat(SaltedRunInterceptor.measureMean(
+                        6, () -> runSurge(3.5).at("/lookups/failed_count").asDouble()))
+                .as("mean failures among the surge's 11,200 lookups")
+                .isLessThan(224);
         assertThat(getGoodput(peakReport))
                 .as("goodput of 960 offered lookups a second")
                 .isGreaterThan(0.85 * 960);
