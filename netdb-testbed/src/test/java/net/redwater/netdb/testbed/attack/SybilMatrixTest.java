@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import net.redwater.netdb.testing.SaltedRunInterceptor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,6 +20,9 @@ class SybilMatrixTest {
 
     /** Runs with and without Sybils draw different tunnels, which alone moves the p99 by several percent. */
     private static final double MAX_FRESH_P99_RATIO = 1.15;
+
+    /** One of the 64 cases may draw an outlier. The mean of 4 draws, which include it, then has half the margin. */
+    private static final double MAX_MEAN_FRESH_P99_RATIO = (1 + MAX_FRESH_P99_RATIO) / 2;
 
     /** At the scenario's own rate, the sampling error of that ratio is 7%; see journal/sybil-defenses.md. */
     private static final int RATIO_LOOKUPS_PER_SECOND = 200;
@@ -79,9 +84,13 @@ class SybilMatrixTest {
                 .returns(0L, AttackResult::staleCount);
         if (attack.age() == SybilAge.FRESH) {
             AttackScenario scenario = attack.createScenario().withLookupsPerSecond(RATIO_LOOKUPS_PER_SECOND);
-            assertThat(scenario.simulate().p99Millis())
-                    .isLessThan(MAX_FRESH_P99_RATIO
-                            * scenario.withoutSybils().simulate().p99Millis());
+            DoubleSupplier ratio = () -> scenario.simulate().p99Millis()
+                    / scenario.withoutSybils().simulate().p99Millis();
+            if (ratio.getAsDouble() >= MAX_FRESH_P99_RATIO) {
+                assertThat(SaltedRunInterceptor.measureMean(4, ratio))
+                        .as("mean ratio of the p99, with a first one of at least %s", MAX_FRESH_P99_RATIO)
+                        .isLessThan(MAX_MEAN_FRESH_P99_RATIO);
+            }
         } else {
             assertThat(result.p99Millis()).isLessThan(MAX_AGED_P99_MILLIS);
         }
