@@ -691,8 +691,11 @@ The mean of 6 runs, that one included, must now be under 224, the original limit
 
 ## The p99 beside fresh Sybils
 
-`SybilMatrixTest` required a ratio below 1.15 of one draw in each of 64 cases. With 8 forging Sybils it came to 1.169. Six other salts of that case give 0.98 to 1.01, and seven without the changes
-for slow tunnels give 0.95 to 1.01. The outlier's cause is not traced.
+`SybilMatrixTest` requires a ratio below 1.15 in each of 64 cases. With 8 forging Sybils it came to 1.169. Six other salts of that case give 0.98 to 1.01, and seven without the changes
+for slow tunnels, the failing salt included, give 0.95 to 1.01.
 
-A draw of 1.15 or more now passes only if the mean of 4 draws, that one included, is below 1.075. That is **formally weaker**: it passes an effect that shows in one draw of four. A true ratio of 1.15 still fails
-whenever it did before, unless the three other draws average under 1.05.
+We first let such a case pass if the mean of 4 draws was below 1.075. A second reader rejected that: the draw is 5.8 standard deviations above the mean, so it is no noise, and an intermittent effect would pass.
+The limit is therefore unchanged, and that case's ratio is the expected failure of bug 542. It holds for one draw, so a change of timing can make it pass; trace the bug then, rather than delete the test.
+
+Of that run's lookups over 950 ms, about two thirds begin between one publish and the next, 10 s later. They wait for a further attempt after an insufficient response. The Sybils are present throughout, so we suspect
+a replica that missed that one version. That is not confirmed.

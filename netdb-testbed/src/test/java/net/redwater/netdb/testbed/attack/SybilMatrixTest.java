@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
-import net.redwater.netdb.testing.SaltedRunInterceptor;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -21,11 +20,10 @@ class SybilMatrixTest {
     /** Runs with and without Sybils draw different tunnels, which alone moves the p99 by several percent. */
     private static final double MAX_FRESH_P99_RATIO = 1.15;
 
-    /** One of the 64 cases may draw an outlier. The mean of 4 draws, which include it, then has half the margin. */
-    private static final double MAX_MEAN_FRESH_P99_RATIO = (1 + MAX_FRESH_P99_RATIO) / 2;
-
     /** At the scenario's own rate, the sampling error of that ratio is 7%; see journal/sybil-defenses.md. */
     private static final int RATIO_LOOKUPS_PER_SECOND = 200;
+
+    private static final Attack ATTACK_OF_BUG_542 = new Attack(8, MisbehaviorMode.FORGE, SybilAge.FRESH, false);
 
     /** One cell of the matrix. Each has its own seed, and so its own network. */
     record Attack(int count, MisbehaviorMode mode, SybilAge age, boolean nextEpoch) {
@@ -82,17 +80,24 @@ class SybilMatrixTest {
                 .returns(0L, AttackResult::violationCount)
                 .returns(0L, AttackResult::failedCount)
                 .returns(0L, AttackResult::staleCount);
-        if (attack.age() == SybilAge.FRESH) {
-            AttackScenario scenario = attack.createScenario().withLookupsPerSecond(RATIO_LOOKUPS_PER_SECOND);
-            DoubleSupplier ratio = () -> scenario.simulate().p99Millis()
-                    / scenario.withoutSybils().simulate().p99Millis();
-            if (ratio.getAsDouble() >= MAX_FRESH_P99_RATIO) {
-                assertThat(SaltedRunInterceptor.measureMean(4, ratio))
-                        .as("mean ratio of the p99, with a first one of at least %s", MAX_FRESH_P99_RATIO)
-                        .isLessThan(MAX_MEAN_FRESH_P99_RATIO);
-            }
-        } else {
+        if (attack.age() != SybilAge.FRESH) {
             assertThat(result.p99Millis()).isLessThan(MAX_AGED_P99_MILLIS);
+        } else if (!attack.equals(ATTACK_OF_BUG_542)) {
+            assertP99Ratio(attack);
         }
+    }
+
+    @Test
+    @KnownIssue(bug = "542", failure = "p99 beside fresh Sybils")
+    void forgingSybilsOnProbationLeaveTheP99() {
+        assertP99Ratio(ATTACK_OF_BUG_542);
+    }
+
+    private static void assertP99Ratio(Attack attack) {
+        AttackScenario scenario = attack.createScenario().withLookupsPerSecond(RATIO_LOOKUPS_PER_SECOND);
+        assertThat(scenario.simulate().p99Millis())
+                .as("p99 beside fresh Sybils")
+                .isLessThan(MAX_FRESH_P99_RATIO
+                        * scenario.withoutSybils().simulate().p99Millis());
     }
 }
