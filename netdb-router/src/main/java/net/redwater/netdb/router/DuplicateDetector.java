@@ -3,7 +3,7 @@ package net.redwater.netdb.router;
 import java.util.Optional;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublishObserver;
+import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.node.RunMarker;

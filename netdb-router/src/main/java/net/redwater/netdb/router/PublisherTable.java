@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublishObserver;
+import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.router.config.PrivateFiles;
 
 /**

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublishObserver;
+import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * answered, refused or is overdue (O1), and has a permit from the {@link AttemptQueue} (O3). The one exception is a hedge, which
  * the {@link HedgeBudget} limits. Only the operation's result or its deadline ends it.
  */
-final class AttemptScheduler {
+public final class AttemptScheduler {
     /** When an operation finishes with the replies so far. This leaves time to save a version within the 10 s limit. */
-    static final long OPERATION_TIMEOUT_MILLIS = 9300;
+    public static final long OPERATION_TIMEOUT_MILLIS = 9300;
 
     /** How often an operation that holds a permit asks again for a table or a tunnel. */
     private static final long POLL_INTERVAL_MILLIS = 100;
@@ -40,7 +40,7 @@ final class AttemptScheduler {
     private static final long MAX_REFUSAL_BACKOFF_MILLIS = 1000;
 
     /** The protocol logic that the scheduler drives, until it calls {@link #stop}. */
-    interface Operation {
+    public interface Operation {
         /** Returns whether the floodfill table is recent enough for an attempt (R8). */
         boolean isTableUsable();
 

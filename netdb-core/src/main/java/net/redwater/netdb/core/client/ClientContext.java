@@ -15,7 +15,7 @@ import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 
 /** What the operations of one identity work with. Its tunnels, budgets and hot keys are its own; the rest is the router's. */
-record ClientContext(
+public record ClientContext(
         Environment environment,
         NetworkDefinition network,
         MembershipView membership,
@@ -28,25 +28,25 @@ record ClientContext(
         HotKeys hotKeys,
         RetainedRecords retainedRecords,
         PendingStores pendingStores) {
-    long getMonotonicMillis() {
+    public long getMonotonicMillis() {
         return environment.clock().getMonotonicMillis();
     }
 
     /** Returns the running time from which the timeout of a new call counts, so that it also ends in time on a saturated host (R6). */
-    long getCallStartMillis() {
+    public long getCallStartMillis() {
         return environment.clock().getRunningMillis() - environment.scheduler().estimateCallDelayMillis();
     }
 
-    Span openSpan() {
+    public Span openSpan() {
         return environment.tracer().openSpan();
     }
 
-    Cancellable schedule(long delayMillis, Runnable task) {
+    public Cancellable schedule(long delayMillis, Runnable task) {
         return environment.scheduler().schedule(Math.max(0, delayMillis), task);
     }
 
     /** Returns the authentic record of {@code key} in {@code attachment}, expired or not. */
-    SignedRecord validateAttachment(RecordKey key, byte[] attachment) throws InvalidRecordException {
+    public SignedRecord validateAttachment(RecordKey key, byte[] attachment) throws InvalidRecordException {
         SignedRecord record = validator.validateAuthentic(attachment);
         if (!record.getKey().equals(key)) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);

@@ -3,7 +3,6 @@ package net.redwater.netdb.core.client;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -11,13 +10,12 @@ import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RouterIdentity;
-import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 
-/** Creates the clients and publishers of one router. */
+/** Creates the clients of one router, and the contexts of its publishers. */
 public final class ClientFactory {
 
     private final Environment environment;
@@ -29,8 +27,6 @@ public final class ClientFactory {
     private final PendingStores pendingStores = new PendingStores();
     private final RecordValidator validator;
     private final VersionMemory versionMemory;
-    private final RestrictionMemory restrictionMemory;
-    private final HostedServices hostedServices;
 
     public ClientFactory(
             Environment environment,
@@ -46,8 +42,6 @@ public final class ClientFactory {
         this.membership = membership;
         validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
         versionMemory = new VersionMemory(environment, network.parameters());
-        restrictionMemory = new RestrictionMemory(environment, network.parameters(), routerIdentity.seed());
-        hostedServices = new HostedServices(environment, network.parameters());
     }
 
     /** Creates a client. The same {@code identityName} on the same router resumes the same memory of versions. */
@@ -58,47 +52,28 @@ public final class ClientFactory {
                 environment.crypto().deriveKey(routerIdentity.seed(), "netdb client " + identityName));
     }
 
-    public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {
-        return createPublisher(service, tunnels, UnaryOperator.identity());
-    }
-
-    /** {@code interceptor} decorates the observer of each publish, renewals and retries included. */
-    public Publisher createPublisher(
-            ServiceIdentity service, TunnelPool tunnels, UnaryOperator<PublishObserver> interceptor) {
+    /** Creates the context of a service's publisher. */
+    public ClientContext createServiceContext(TunnelPool tunnels) {
         WorkBudget workBudget = new WorkBudget(environment.clock());
-        ClientContext context = createContext(tunnels, workBudget, () -> !workBudget.isRenewalDue());
-        return new Publisher(context, service, versionMemory, restrictionMemory, hostedServices, interceptor);
+        return createContext(tunnels, workBudget, () -> !workBudget.isRenewalDue());
     }
 
-    /** Creates the publisher of a router record that names its origin anyway (R11). {@code interceptor} decorates the observer of each publish. */
-    public Publisher createDirectPublisher(
-            RouterIdentity owner, Channel directChannel, UnaryOperator<PublishObserver> interceptor) {
-        return new Publisher(
-                createContext(new DirectPool(directChannel)),
-                owner,
-                versionMemory,
-                restrictionMemory,
-                hostedServices,
-                interceptor);
+    /** Creates a context without tunnels, for a router record that names its origin anyway (R11). */
+    public ClientContext createDirectContext(Channel directChannel) {
+        return createContext(new DirectPool(directChannel));
+    }
+
+    public VersionMemory getVersionMemory() {
+        return versionMemory;
     }
 
     /** Creates a client without tunnels. It may look up only the router's own record, which names its origin anyway (R11). */
     public DirectoryClient createDirectClient(Channel directChannel) {
         return new DirectoryClient(
-                createContext(new DirectPool(directChannel)),
+                createDirectContext(directChannel),
                 versionMemory,
                 environment.crypto().deriveKey(routerIdentity.seed(), "netdb own record"),
                 record -> {});
-    }
-
-    /** Returns whether an earlier process has stored the schedule of a service. */
-    public boolean hasStoredServiceSchedule() {
-        return hostedServices.getScheduleStore().hasLoadedServiceRow();
-    }
-
-    /** States that the replicas may not hold the saves of earlier processes. Each of those records is published within the delay of a repair. */
-    public void discardStoredSchedules() {
-        hostedServices.getScheduleStore().discardLoadedPayloads();
     }
 
     /** Returns whether some identity's lookups of further keys fail, because it has used its share of the memory of versions. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * delegation expires, and no later record tells when that is. So entries have no time limit; only a full table evicts the least
  * recently used one. They are indexed and masked like those of {@link VersionMemory}, in the same table.
  */
-final class DelegationMemory {
+public final class DelegationMemory {
     static final int MAX_ENTRY_COUNT = 200_000;
 
     /** A nonce and a version. */
@@ -35,7 +35,7 @@ final class DelegationMemory {
     }
 
     /** Returns the version below which {@code record} retires delegations, or 0 if it supersedes no delegation. */
-    static long computeMinVersion(SignedRecord record) {
+    public static long computeMinVersion(SignedRecord record) {
         Delegation delegation = record.getHeader().delegation();
         if (delegation != null) {
             return delegation.getMinVersion();

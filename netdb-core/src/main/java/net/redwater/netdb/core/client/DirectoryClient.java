@@ -34,7 +34,7 @@ public final class DirectoryClient {
      * Creates a client for one of the router's own keys. {@code recordObserver} gets each lookup's newest record before its result, also
      * one that is expired or unreadable.
      */
-    DirectoryClient(
+    public DirectoryClient(
             ClientContext context,
             VersionMemory versionMemory,
             byte[] identitySecret,
@@ -90,7 +90,7 @@ public final class DirectoryClient {
     }
 
     /** Applies {@link LookupOperation#endSearch} to the lookups in progress. */
-    void endSearches() {
+    public void endSearches() {
         List.copyOf(pendingOperations.values()).forEach(LookupOperation::endSearch);
     }
 

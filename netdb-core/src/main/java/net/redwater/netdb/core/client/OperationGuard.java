@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Keeps one identity's operations from running on an unverified clock or a mismatched network file, and withholds any result
  * that spans a clock step or a suspend. Routing keys, publish times and expiry all depend on the clock.
  */
-final class OperationGuard {
+public final class OperationGuard {
     private static final long POLL_INTERVAL_MILLIS = 20;
 
     /** A call that has waited ends at this age. The timeout of its operation, whose result is more specific, comes first. */
-    static final long CALL_TIMEOUT_MILLIS = AttemptScheduler.OPERATION_TIMEOUT_MILLIS + 200;
+    public static final long CALL_TIMEOUT_MILLIS = AttemptScheduler.OPERATION_TIMEOUT_MILLIS + 200;
 
     /** Starts a lookup that has waited for {@code waitMillis}. It must call {@code callback} once, unless it is cancelled. */
     @FunctionalInterface
@@ -43,7 +43,7 @@ final class OperationGuard {
 
     private Cancellable pollTimer = Cancellable.NONE;
 
-    OperationGuard(ClientContext context) {
+    public OperationGuard(ClientContext context) {
         environment = context.environment();
         membership = context.membership();
         admission = context.admission();
@@ -64,7 +64,8 @@ final class OperationGuard {
      * Like {@link #runLookup}, but checks the result by the new clock instead: a repetition could supersede a later publish.
      * {@code callMillis} is in running time.
      */
-    void runPublish(long callMillis, Consumer<Consumer<OperationResult>> starter, Consumer<OperationResult> callback) {
+    public void runPublish(
+            long callMillis, Consumer<Consumer<OperationResult>> starter, Consumer<OperationResult> callback) {
         Starter publishStarter = (waitMillis, guardedCallback) -> {
             starter.accept(guardedCallback);
             return Cancellable.NONE;

@@ -56,7 +56,7 @@ public sealed interface OperationResult {
     /** This router, its relays or too many replicas are overloaded. A publish may still have reached some replicas. */
     record Busy(long retryAfterMillis, String message) implements OperationResult {
         /** The result where no replica has stated a delay. */
-        static final Busy DEFAULT = new Busy(1000);
+        public static final Busy DEFAULT = new Busy(1000);
 
         static final Busy VERSION_MEMORY_FULL = new Busy(
                 60_000,
@@ -86,7 +86,7 @@ public sealed interface OperationResult {
             this(message, null, null);
         }
 
-        static Unavailable ofHeldBySeniors(SignedRecord record) {
+        public static Unavailable ofHeldBySeniors(SignedRecord record) {
             return new Unavailable(
                     "too few of the closest replicas confirmed the record, but the senior replicas hold and serve it",
                     null,

@@ -5,19 +5,19 @@ import java.util.function.Function;
 import net.redwater.netdb.core.runtime.Cancellable;
 
 /** Bounds the number of one identity's calls in progress, and closes its tunnels after the last of them. */
-final class OperationTracker {
+public final class OperationTracker {
     private static final int MAX_CALL_COUNT = 4096;
 
     private final ClientContext context;
     private int callCount;
     private boolean closed;
 
-    OperationTracker(ClientContext context) {
+    public OperationTracker(ClientContext context) {
         this.context = context;
     }
 
     /** Runs {@code starter} now with the callback to use, unless the identity is closed or has too many calls. */
-    Cancellable startCall(
+    public Cancellable startCall(
             Consumer<OperationResult> callback, Function<Consumer<OperationResult>, Cancellable> starter) {
         if (closed || callCount >= MAX_CALL_COUNT) {
             OperationResult failure =
@@ -40,7 +40,7 @@ final class OperationTracker {
         return closed;
     }
 
-    void close() {
+    public void close() {
         if (!closed) {
             closed = true;
             closeTunnelsIfIdle();

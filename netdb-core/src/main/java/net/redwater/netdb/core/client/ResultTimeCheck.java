@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Lets the result of one lookup stand only if it is right by both the wall time and the system clock. Where the two differ, the
  * floodfills have outvoted the system clock, and they may be the ones that are wrong or lying.
  */
-final class ResultTimeCheck {
+public final class ResultTimeCheck {
     /** The replicas have been read, and their newest record has expired. */
-    static final OperationResult EXPIRED_EARLY = new OperationResult.Unavailable(
+    public static final OperationResult EXPIRED_EARLY = new OperationResult.Unavailable(
             "the record has expired, but it was signed while the network's time was set back, and may have replaced a live one");
 
     private final ClientContext context;

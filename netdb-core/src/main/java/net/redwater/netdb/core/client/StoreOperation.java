@@ -28,7 +28,7 @@ import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
 /** Saves one record under one routing key: asks every replica until the {@link WriteTally} allows a result. */
-final class StoreOperation implements AttemptScheduler.Operation {
+public final class StoreOperation implements AttemptScheduler.Operation {
     /** Includes the time in which the pool notices that the response is late, and builds a second tunnel. */
     private static final long MIN_FAN_OUT_MILLIS = 900;
 
@@ -44,7 +44,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private static final long ATTEMPT_MARGIN_MILLIS = 600;
 
     /** The publish that this store is a part of. */
-    interface Listener {
+    public interface Listener {
         /** Reports a newer version that another host, or a forgotten run of this one, published, or a later one of this publisher. Returns whether that has ended this store. */
         boolean handleNewerRecord(SignedRecord newerRecord);
 
@@ -85,7 +85,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
     private long firstResponseDueMillis = Long.MIN_VALUE;
 
     /** {@code backoff} spaces the attempts. It outlasts the store, so that a publisher's attempts get rarer in an outage. */
-    StoreOperation(
+    public StoreOperation(
             ClientContext context, Backoff backoff, RoutingKey routingKey, SignedRecord record, Listener listener) {
         pendingStores = context.pendingStores();
         this.context = context;
@@ -105,11 +105,11 @@ final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     /** Lets a later version's save count for this store before its start. The replicas would then refuse this version. */
-    void defer() {
+    public void defer() {
         pendingStores.addDeferredStore(this);
     }
 
-    void start(long deadlineMillis) {
+    public void start(long deadlineMillis) {
         pendingStores.addStore(this);
         if (successorSave == null) {
             scheduler.start(deadlineMillis);
@@ -118,7 +118,7 @@ final class StoreOperation implements AttemptScheduler.Operation {
         }
     }
 
-    void cancel() {
+    public void cancel() {
         pendingStores.removeStore(this);
         scheduler.stop();
         solver.stop();
@@ -147,11 +147,11 @@ final class StoreOperation implements AttemptScheduler.Operation {
         return record.getHeader().version();
     }
 
-    boolean hasSave() {
+    public boolean hasSave() {
         return strength.compareTo(WriteTally.Strength.SAVE) >= 0;
     }
 
-    boolean hasClosestSave() {
+    public boolean hasClosestSave() {
         return strength.compareTo(WriteTally.Strength.CLOSEST_SAVE) >= 0;
     }
 

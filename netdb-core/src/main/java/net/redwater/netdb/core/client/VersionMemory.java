@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * The highest version that each identity has seen of each key (R2). An entry is indexed and masked by hashes of the key
  * under the identity's secret, so identities cannot see each other's entries and the disk holds no browsing history.
  */
-final class VersionMemory {
+public final class VersionMemory {
     private static final int INDEX_BYTES = 2 * Long.BYTES;
 
     /** A nonce and a {@link SeenVersion}. The resume expiry follows only if it is later than the version's own. */
     private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.BYTES;
 
     /** A version, and the wall time until which a lookup can return it; for a withdrawal that is its negated expiry, or 0 if unknown. */
-    record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
+    public record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
         static final SeenVersion NONE = new SeenVersion(VersionStamp.NONE, 0);
 
         static SeenVersion of(SignedRecord record) {
@@ -61,7 +61,7 @@ final class VersionMemory {
     /** In running time. */
     private final long loadMillis;
 
-    VersionMemory(Environment environment, NetworkParameters parameters) {
+    public VersionMemory(Environment environment, NetworkParameters parameters) {
         this(environment, parameters, VersionTable.MAX_ENTRY_COUNT);
     }
 
@@ -75,7 +75,7 @@ final class VersionMemory {
     }
 
     /** Returns a slot that always has capacity. It is for the router's own keys, whose number has its own limit. */
-    Slot getSlot(byte[] identitySecret, RecordKey key) {
+    public Slot getSlot(byte[] identitySecret, RecordKey key) {
         return new Slot(identitySecret, key, null);
     }
 
@@ -101,7 +101,7 @@ final class VersionMemory {
     }
 
     /** One identity's memory of one key. */
-    final class Slot {
+    public final class Slot {
         private final byte[] slotKey;
         private final Index index;
         private final @Nullable Index identity;
@@ -117,7 +117,7 @@ final class VersionMemory {
             return table.hasCapacity(index, identity);
         }
 
-        SeenVersion getHighestVersion() {
+        public SeenVersion getHighestVersion() {
             byte[] value = table.findValue(index);
             if (value == null) {
                 return SeenVersion.NONE;
@@ -127,12 +127,12 @@ final class VersionMemory {
         }
 
         /** Returns the highest version, or else one that has retired delegations, which has no time limit. */
-        long getVersionFloor() {
+        public long getVersionFloor() {
             return Math.max(getHighestVersion().stamp().version(), delegations.getMinVersion(slotKey));
         }
 
         /** Makes {@code record}, which must not be older than the highest version, the durable highest version. Needs {@link #hasCapacity}. */
-        void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
+        public void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
             // Both writes start at once, so that concurrent lookups see them and one fsync covers them.
             List<Boolean> outcomes = new ArrayList<>(2);
             Storage.WriteCallback outcomeCollector = durable -> {
@@ -255,18 +255,18 @@ final class VersionMemory {
     }
 
     /** A stamp identifies its record, so everything after the leading nonce of {@code value} is encrypted, in place. */
-    static byte[] applyMask(CryptoSuite crypto, byte[] slotKey, byte[] value) {
+    public static byte[] applyMask(CryptoSuite crypto, byte[] slotKey, byte[] value) {
         crypto.applyKeystream(slotKey, new ByteReader(value).readLong(), value, Long.BYTES, value.length - Long.BYTES);
         return value;
     }
 
-    record Index(long high, long low) {
-        static Index decode(byte[] bytes) {
+    public record Index(long high, long low) {
+        public static Index decode(byte[] bytes) {
             ByteReader reader = new ByteReader(bytes);
             return new Index(reader.readLong(), reader.readLong());
         }
 
-        byte[] encode() {
+        public byte[] encode() {
             return new ByteWriter(INDEX_BYTES).writeLong(high).writeLong(low).toByteArray();
         }
     }

@@ -12,7 +12,7 @@ import net.redwater.netdb.core.runtime.Clock;
  * it to the maximum without admitting one store more. So an update of a record that is far from expiry starts low and
  * offers more after each refusal, while a first or a due publish pays whatever is asked.
  */
-final class WorkBudget {
+public final class WorkBudget {
     private static final int EARLY_UPDATE_BITS = 14;
     private static final int BITS_PER_REFUSAL = 2;
 
@@ -59,7 +59,7 @@ final class WorkBudget {
     }
 
     /** {@code saveMillis} is a monotonic time, which may precede this process. */
-    void recordSave(RoutingKey routingKey, RecordHeader header, long saveMillis) {
+    public void recordSave(RoutingKey routingKey, RecordHeader header, long saveMillis) {
         dueAtMillis = saveMillis + (long) (DUE_FRACTION * (double) header.getLifetimeMillis());
         lapseAtMillis = saveMillis + header.getLifetimeMillis();
         offers.put(routingKey, new Offer(dueAtMillis, EARLY_UPDATE_BITS));

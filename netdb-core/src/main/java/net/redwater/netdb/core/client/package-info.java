@@ -1,4 +1,4 @@
-/** Lookups and publishes: one state machine per operation, and the state of each identity. */
+/** Lookups and stores: one state machine per operation, and the state of each identity. */
 @NullMarked
 package net.redwater.netdb.core.client;
 

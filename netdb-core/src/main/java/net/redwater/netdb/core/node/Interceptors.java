@@ -1,9 +1,9 @@
 package net.redwater.netdb.core.node;
 
-import net.redwater.netdb.core.client.PublishObserver;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Extensions;

@@ -11,13 +11,14 @@ import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublishObserver;
-import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.hosting.PublishObserver;
+import net.redwater.netdb.core.hosting.Publisher;
+import net.redwater.netdb.core.hosting.PublisherFactory;
 import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.MembershipStatus;
 import net.redwater.netdb.core.overload.LoadControl;
@@ -69,6 +70,7 @@ public final class RouterNode {
     private final Membership membership;
     private final FloodfillServer floodfillServer;
     private final ClientFactory clientFactory;
+    private final PublisherFactory publisherFactory;
     private final OwnRecord ownRecord;
     private final Presence presence;
     private final TunnelManager tunnelManager;
@@ -130,10 +132,11 @@ public final class RouterNode {
                 directChannel,
                 loadControl,
                 options.maxRecordCount());
-        clientFactory =
-                new ClientFactory(environment.withRandomStream("client"), network, identity, membership, loadControl);
+        Environment clientEnvironment = environment.withRandomStream("client");
+        clientFactory = new ClientFactory(clientEnvironment, network, identity, membership, loadControl);
+        publisherFactory = new PublisherFactory(clientEnvironment, network.parameters(), identity, clientFactory);
         ownRecord = new OwnRecord(
-                clientFactory.createDirectPublisher(identity, directChannel, interceptors::interceptOwnPublish),
+                publisherFactory.createDirectPublisher(identity, directChannel, interceptors::interceptOwnPublish),
                 callback -> clientFactory.createDirectClient(directChannel).lookup(routerKey, callback),
                 interceptors::handleRetainedRecord);
         presence = new Presence(
@@ -189,7 +192,7 @@ public final class RouterNode {
             membership.reportRecordLoss();
         }
         membership.setRecordLossListener(() -> {
-            clientFactory.discardStoredSchedules();
+            publisherFactory.discardStoredSchedules();
             presence.requestPublish();
         });
         presence.start();
@@ -238,7 +241,7 @@ public final class RouterNode {
 
     /** {@code interceptor} decorates the observer of each publish, renewals and retries included. */
     public Publisher createPublisher(ServiceIdentity service, UnaryOperator<PublishObserver> interceptor) {
-        return clientFactory.createPublisher(service, createPool(PoolKind.SERVICE), interceptor);
+        return publisherFactory.createPublisher(service, createPool(PoolKind.SERVICE), interceptor);
     }
 
     /** Sets the options of this router's record. {@code listener} gets the result of each publish that has them. */
@@ -265,7 +268,8 @@ public final class RouterNode {
     }
 
     public RunMarker createRunMarker() {
-        return new RunMarker(environment, identity, clientFactory, exchange.getDirectChannel(), presence);
+        return new RunMarker(
+                environment, identity, clientFactory, publisherFactory, exchange.getDirectChannel(), presence);
     }
 
     /**

@@ -4,10 +4,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
-import net.redwater.netdb.core.client.PublishObserver;
-import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.hosting.PublicationListener;
+import net.redwater.netdb.core.hosting.PublishObserver;
+import net.redwater.netdb.core.hosting.Publisher;
+import net.redwater.netdb.core.hosting.PublisherFactory;
 import net.redwater.netdb.core.presence.Presence;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.RouterRecord;
@@ -21,6 +22,7 @@ public final class RunMarker {
     private final Environment environment;
     private final RouterIdentity identity;
     private final ClientFactory clientFactory;
+    private final PublisherFactory publisherFactory;
     private final Channel channel;
     private final Presence presence;
 
@@ -28,10 +30,12 @@ public final class RunMarker {
             Environment environment,
             RouterIdentity routerIdentity,
             ClientFactory clientFactory,
+            PublisherFactory publisherFactory,
             Channel channel,
             Presence presence) {
         this.environment = environment;
         this.clientFactory = clientFactory;
+        this.publisherFactory = publisherFactory;
         this.channel = channel;
         this.presence = presence;
         identity = RouterIdentity.derive(
@@ -47,9 +51,9 @@ public final class RunMarker {
      * stored save. Call it before {@link RouterNode#start}: the router's record must wait if the result moves a service.
      */
     public void replaceRecord(Consumer<OperationResult> previousCallback, PublishObserver observer) {
-        Publisher publisher = clientFactory.createDirectPublisher(identity, channel, observer::andThen);
+        Publisher publisher = publisherFactory.createDirectPublisher(identity, channel, observer::andThen);
         long storedVersion = publisher.getVersionFloor();
-        boolean pausesPublishing = clientFactory.hasStoredServiceSchedule();
+        boolean pausesPublishing = publisherFactory.hasStoredServiceSchedule();
         if (pausesPublishing) {
             presence.pausePublishing();
         }
@@ -60,7 +64,7 @@ public final class RunMarker {
                         () -> lookupRecord(previous -> {
                             if (previous instanceof OperationResult.Found found
                                     && found.record().getHeader().version() > storedVersion) {
-                                clientFactory.discardStoredSchedules();
+                                publisherFactory.discardStoredSchedules();
                             }
                             previousCallback.accept(previous);
                             publishUntilSaved(publisher);

@@ -2,8 +2,8 @@ package net.redwater.netdb.core.presence;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
-import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.hosting.PublicationListener;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;

@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;

@@ -12,13 +12,14 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.Publisher;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.hosting.Publisher;
+import net.redwater.netdb.core.hosting.PublisherFactory;
 import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.Priority;
@@ -158,6 +159,7 @@ final class DirectoryFixture {
         Exchange exchange;
         FloodfillServer server;
         ClientFactory factory;
+        PublisherFactory publisherFactory;
         Channel channel;
         Runnable listener;
         Runnable lastDemandListener;
@@ -188,6 +190,7 @@ final class DirectoryFixture {
                     return pressure;
                 }
             });
+            publisherFactory = new PublisherFactory(host.getEnvironment(), definition.parameters(), identity, factory);
             server = new FloodfillServer(
                     host.getEnvironment(),
                     definition,
@@ -206,7 +209,7 @@ final class DirectoryFixture {
         }
 
         Publisher createPublisher() {
-            return factory.createPublisher(records.service, this);
+            return publisherFactory.createPublisher(records.service, this);
         }
 
         void serveRecord(SignedRecord record) {

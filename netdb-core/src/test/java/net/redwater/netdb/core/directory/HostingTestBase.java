@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
-import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.hosting.PublicationListener;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.AuthorizedAddress;
 import net.redwater.netdb.core.record.ClientKey;
 import net.redwater.netdb.core.record.HostRole;
@@ -109,7 +109,7 @@ abstract class HostingTestBase {
 
         void restartRouter() {
             router.restart();
-            publisher = router.factory.createPublisher(key, router);
+            publisher = router.publisherFactory.createPublisher(key, router);
         }
 
         void dropRequests(RequestType type) {

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.presence.Reachability;

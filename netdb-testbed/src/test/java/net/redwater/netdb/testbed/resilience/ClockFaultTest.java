@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.hosting.PublicationListener;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.LookupTarget;

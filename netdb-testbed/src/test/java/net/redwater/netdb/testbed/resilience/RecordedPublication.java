@@ -3,7 +3,7 @@ package net.redwater.netdb.testbed.resilience;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.hosting.PublicationListener;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.PublicationListener;
+import net.redwater.netdb.core.hosting.PublicationListener;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;

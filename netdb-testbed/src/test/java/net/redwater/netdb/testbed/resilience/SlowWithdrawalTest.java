@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.client.Publisher;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.ClientKey;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;

@@ -1,9 +1,12 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationGuard;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;

@@ -1,10 +1,13 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationGuard;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;

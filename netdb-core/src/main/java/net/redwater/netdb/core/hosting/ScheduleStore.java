@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import net.redwater.netdb.core.client.VersionMemory;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Identity;

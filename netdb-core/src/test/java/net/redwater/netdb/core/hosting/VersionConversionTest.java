@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import static net.redwater.netdb.core.record.TestRecords.DAY_MILLIS;
 import static net.redwater.netdb.core.record.TestRecords.PARAMETERS;
@@ -10,6 +10,8 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
+import net.redwater.netdb.core.client.DelegationMemory;
+import net.redwater.netdb.core.client.VersionMemory;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.ServiceIdentity;

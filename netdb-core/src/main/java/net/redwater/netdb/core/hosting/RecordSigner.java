@@ -1,8 +1,10 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.client.AttemptScheduler;
+import net.redwater.netdb.core.client.VersionMemory;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.Identity;

@@ -1,12 +1,12 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import net.redwater.netdb.core.client.RestrictionMemory.Entry;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.hosting.RestrictionMemory.Entry;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.ReaderRestriction;
 import net.redwater.netdb.core.record.ServiceIdentity;

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.LinkedHashSet;
 import java.util.Set;

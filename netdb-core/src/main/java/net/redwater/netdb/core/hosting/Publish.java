@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,6 +6,11 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.client.AttemptScheduler;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationGuard;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.OperationTracker;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Identity;

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +10,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.client.AttemptScheduler;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationGuard;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.OperationTracker;
+import net.redwater.netdb.core.client.VersionMemory;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Identity;

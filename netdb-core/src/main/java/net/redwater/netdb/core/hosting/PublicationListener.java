@@ -1,4 +1,6 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
+
+import net.redwater.netdb.core.client.OperationResult;
 
 /** Observes a record that is republished automatically. Called on the router's thread. */
 public interface PublicationListener {

@@ -1,6 +1,7 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.function.Consumer;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.SignedRecord;
 
 /**

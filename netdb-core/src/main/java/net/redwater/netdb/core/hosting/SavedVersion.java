@@ -1,9 +1,11 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;

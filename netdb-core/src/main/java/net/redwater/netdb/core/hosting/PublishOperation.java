@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -6,6 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.StoreOperation;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;

@@ -1,10 +1,13 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.client.AttemptScheduler;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.random.RandomGenerator;
+import net.redwater.netdb.core.client.OperationGuard;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RecordHeader;
 

@@ -1,6 +1,12 @@
-package net.redwater.netdb.core.client;
+package net.redwater.netdb.core.hosting;
 
 import java.util.function.Consumer;
+import net.redwater.netdb.core.client.AttemptScheduler;
+import net.redwater.netdb.core.client.ClientContext;
+import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.ResultTimeCheck;
+import net.redwater.netdb.core.client.VersionMemory;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.Delegation;
