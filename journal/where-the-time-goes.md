@@ -17,6 +17,14 @@ The first run left two more, for a second cluster of that size:
    both commits on the same machines can tell.
 5. When do removals complete on saturated machines? The first run's record of them was lost, and the simulator does not show the delay.
 
+Question 4 stayed open, and needs only the same load per machine, so a third cluster has 32 of them (`scenarios/redwater-quarter.toml`):
+
+6. With the commits alternating, is the tail of `957d2c6a` worse than that of `e02cbef9`? And what do the changes for stalls, crowds and crashes gain there?
+
+One question needs 1,000 one-core machines, where a router is nearly alone on its host, as a volunteer's is:
+
+7. Does `scenarios/redwater.toml` meet its targets there now, and what is its tail made of? The [last such run](thousand-machines.md) was not traced.
+
 ## Method
 
 `scenarios/redwater-limits.toml` [on several hosts](../docs/multi-host.md), with shipped settings and real cryptography: 60,000 routers, 2,500 floodfills and
