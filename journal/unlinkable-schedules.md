@@ -67,6 +67,7 @@ Data directories of `e02cbef9` kept their registrations, options and restriction
 | Regression | Cause | Fix |
 |---|---|---|
 | A router without services published its new port after 85 s, and after over 100 s at the next start | The row of an unregistered service counted as overdue until one later run lasted 68 minutes | Unregistering clears the row's due time. Any ended hosting deletes the row after a lifetime. Deleting it at once would keep a publication from resuming a registration's schedule. |
+| Bug 543: after a restart, the router's record could be published together with a lapsed service's | The previous fix: a publication that resumed an unregistered service kept the cleared due time, and the pending deletion | Resuming restores the due time and cancels the deletion. |
 | A router that published a service at its first start had no record for up to 5.5 minutes, so its entry point was unusable | The first record was both backdated and deferred | It is only backdated. |
 | After the restore of a young backup, a withdrawn and an updated service were listed as `SAVED`, and not republished | Nothing contradicted the stored save | A run marker above the version on the disk discards all stored saves. The router's record waits for that lookup, and then for its delay. |
 | After all floodfills had lost their records, the restarted host listed `SAVED` and was healthy | Likewise | The vote *records lost* discards them too. |

@@ -160,6 +160,24 @@ class RestartScheduleTest {
                 .isOne();
     }
 
+    @Test
+    void publicationThatResumesAnUnregisteredServiceRestoresItsDueTime() throws IOException, SQLException {
+        ServiceIdentity service = ServiceKeyFile.create(directory.resolve("handed-over.key"));
+        try (Router router = network.startRouter("handing-over")) {
+            PublishResult saved = router.getServices().register(service, RECORD).join();
+            router.getServices().unregisterWithoutWithdrawal(service.address()).join();
+
+            assertThat(router.resumePublication(service, RECORD, HostRole.PRIMARY, PublicationObserver.NONE)
+                            .getFirstResult()
+                            .join())
+                    .isInstanceOf(PublishResult.Saved.class)
+                    .isEqualTo(saved);
+        }
+
+        assertThat(DatabaseFiles.countSchedulesWithDueTime(directory.resolve("handing-over/state.db")))
+                .isOne();
+    }
+
     private static Map<String, byte[]> readDataDirectory(String name) throws IOException {
         Map<String, byte[]> contents = new HashMap<>();
         try (Stream<Path> files = Files.list(directory.resolve(name))) {

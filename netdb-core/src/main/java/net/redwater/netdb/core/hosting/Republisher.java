@@ -113,6 +113,9 @@ final class Republisher {
     void resume(Publication newPublication, SavedVersion version) {
         setPublication(newPublication);
         dueTimeMillis = schedule.computeDueTimeMillis(version);
+        if (recordType == RecordType.SERVICE) {
+            scheduleSlot.restoreDueTime(dueTimeMillis);
+        }
         handleLiveRecord(
                 version.getRecord().getHeader().publishTimeMillis() + version.getLifetimeMillis(),
                 version.getLifetimeMillis());

@@ -119,6 +119,10 @@ final class ScheduleStore {
         return new ByteReader(row).skip(row.length - Long.BYTES).readLong();
     }
 
+    private static long roundDueTime(long dueTimeMillis) {
+        return dueTimeMillis - dueTimeMillis % DUE_TIME_UNIT_MILLIS;
+    }
+
     private void addRow(VersionMemory.Index index, byte[] row) {
         cancelDeletion(index);
         loadedIndexes.remove(index);
@@ -161,10 +165,7 @@ final class ScheduleStore {
                     .toByteArray();
             byte[] row = new ByteWriter(plaintext.length + Long.BYTES)
                     .writeBytes(VersionMemory.applyMask(environment.crypto(), slotKey, plaintext))
-                    .writeLong(
-                            record instanceof ServiceRecord
-                                    ? dueTimeMillis - dueTimeMillis % DUE_TIME_UNIT_MILLIS
-                                    : NO_DUE_TIME)
+                    .writeLong(record instanceof ServiceRecord ? roundDueTime(dueTimeMillis) : NO_DUE_TIME)
                     .toByteArray();
             environment.storage().put(TABLE, index.encode(), row, Storage.WriteCallback.NONE);
             addRow(index, row);
@@ -193,14 +194,24 @@ final class ScheduleStore {
 
         /** Keeps the payload, but the row no longer counts as overdue after a restart. */
         void clearDueTime() {
+            replaceDueTime(NO_DUE_TIME);
+        }
+
+        /** Undoes {@link #clearDueTime} and {@link #scheduleDeletion} for a service whose hosting continues the payload's schedule. */
+        void restoreDueTime(long dueTimeMillis) {
+            cancelDeletion(index);
+            replaceDueTime(roundDueTime(dueTimeMillis));
+        }
+
+        private void replaceDueTime(long dueTimeMillis) {
             byte[] row = rows.get(index);
-            if (row != null) {
-                byte[] clearedRow = new ByteWriter(row.length)
+            if (row != null && readDueTimeMillis(row) != dueTimeMillis) {
+                byte[] newRow = new ByteWriter(row.length)
                         .writeBytes(Arrays.copyOf(row, row.length - Long.BYTES))
-                        .writeLong(NO_DUE_TIME)
+                        .writeLong(dueTimeMillis)
                         .toByteArray();
-                environment.storage().put(TABLE, index.encode(), clearedRow, Storage.WriteCallback.NONE);
-                rows.put(index, clearedRow);
+                environment.storage().put(TABLE, index.encode(), newRow, Storage.WriteCallback.NONE);
+                rows.put(index, newRow);
             }
         }
 
