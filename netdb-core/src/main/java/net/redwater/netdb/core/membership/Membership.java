@@ -28,6 +28,7 @@ import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
+import net.redwater.netdb.core.membership.state.Electorate;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
@@ -121,6 +122,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 cache,
                 clock,
                 new ClockOffsetEstimator(),
+                new Electorate(network, clock),
                 SharedSettings.of(network));
         store = new MembershipStore(context);
         clockHistory = new SystemClockHistory(context, store);
@@ -163,6 +165,7 @@ public final class Membership implements MembershipView, RequestHandler {
         clockHistory.load();
         enrollment.load();
         lease.load();
+        context.electorate().load(store);
         splitState.load();
         backupHolder.load();
         local.load(enrollment.getEntry() != null);

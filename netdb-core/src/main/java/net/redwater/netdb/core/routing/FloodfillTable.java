@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class FloodfillTable {
     public static final FloodfillTable EMPTY = of(List.of());
 
+    private static final int MAX_MEMO_COUNT = 8;
+
+    private record AgeSelection(long cutoffMillis, int minCount) {}
+
     private final List<Floodfill> floodfills;
     private final PositionIndex memberIndex;
     private final PositionIndex seniorIndex;
@@ -28,6 +34,8 @@ public final class FloodfillTable {
     private volatile @Nullable Set<Endpoint> endpoints;
 
     private volatile @Nullable Set<ByteBuffer> encryptionKeys;
+
+    private final Map<AgeSelection, FloodfillTable> oldestMembers = new ConcurrentHashMap<>();
 
     private FloodfillTable(List<Floodfill> floodfills, List<Floodfill> seniors) {
         this.floodfills = floodfills;
@@ -99,6 +107,26 @@ public final class FloodfillTable {
     /** Returns whether the member at {@code position} is in the oldest third, or among the 8 oldest. */
     public boolean isSenior(long position) {
         return seniorIndex.indexOf(position) >= 0;
+    }
+
+    /** Returns the members that opted in by {@code cutoffMillis}, or the {@code minCount} oldest if those are more. */
+    public FloodfillTable getOldestMembers(long cutoffMillis, int minCount) {
+        if (oldestMembers.size() > MAX_MEMO_COUNT) {
+            oldestMembers.clear();
+        }
+        return oldestMembers.computeIfAbsent(new AgeSelection(cutoffMillis, minCount), unused -> {
+            long count = Math.max(
+                    minCount,
+                    floodfills.stream()
+                            .filter(member -> member.optInTimeMillis() <= cutoffMillis)
+                            .count());
+            return count >= size()
+                    ? this
+                    : of(floodfills.stream()
+                            .sorted(Comparator.comparingLong(Floodfill::optInTimeMillis))
+                            .limit(count)
+                            .toList());
+        });
     }
 
     /** Returns up to {@code maxCount} random members that {@code filter} accepts, in random order. */

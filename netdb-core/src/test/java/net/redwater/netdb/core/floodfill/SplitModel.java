@@ -167,7 +167,7 @@ final class SplitModel {
         }
         int opponentCount = rules.contains(Rule.LOSS_NEEDS_AGREEMENT) ? state.bridgeCount : 0;
         int refusalCount = rules.contains(Rule.REMOVAL_NEEDS_TWO_THIRDS) ? state.bridgeCount : 0;
-        return streamNearTables(state, refusalCount).allMatch(TableReachability::allowsRemovals)
+        return streamNearTables(state, refusalCount).allMatch(TableReachability::hasOverTwoThirds)
                 || (state.phase == Phase.LOSS_TIMEOUT_OVER
                         && (!rules.contains(Rule.ONLY_A_MAJORITY_REMOVES_A_LOST_THIRD)
                                 || streamNearTables(state, opponentCount)

@@ -302,7 +302,7 @@ class BootstrapTest {
         cluster.advanceTime(5000);
         MembershipRouter router = cluster.getRouter(3);
         router.crash();
-        assertThat(router.getStoredRows()).hasSize(6);
+        assertThat(router.getStoredRows()).hasSize(7);
         router.getStoredRows().replaceAll((key, value) -> Arrays.copyOf(value, value.length - 1));
 
         router.start();

@@ -185,7 +185,7 @@ class HostileMembershipTest {
             assertThat(floodfill.getStoredRows().keySet())
                     .extracting(key -> (char) key[0])
                     .doesNotHaveDuplicates()
-                    .isSubsetOf('c', 'm', 'o', 'v');
+                    .isSubsetOf('c', 'e', 'm', 'o', 'v');
             assertThat(floodfill.getMembership().getStatus().candidatePositions())
                     .isSubsetOf(candidate.getContact().getPosition());
         }

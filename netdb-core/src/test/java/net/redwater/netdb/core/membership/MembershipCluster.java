@@ -18,6 +18,7 @@ import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -38,7 +39,7 @@ final class MembershipCluster {
     static final NetworkParameters PARAMETERS =
             new NetworkParameters(7, PROBATION_MILLIS, LIFETIME_MILLIS, LIFETIME_MILLIS, 40_000, true);
 
-    static final long LOSS_TIMEOUT_MILLIS = PARAMETERS.getMaxRetentionMillis() + 180_000;
+    static final long LOSS_TIMEOUT_MILLIS = PARAMETERS.getRetentionMillis(RecordType.SERVICE) + 180_000;
 
     /** {@code -Dmembership.seed=N} runs the tests with other identities, samples and losses. */
     private static final long SEED = Long.getLong("membership.seed", 1);

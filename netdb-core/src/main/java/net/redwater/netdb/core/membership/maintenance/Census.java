@@ -1,8 +1,10 @@
 package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -10,6 +12,7 @@ import java.util.function.Predicate;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.probe.SampleProof;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.Electorate;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.QueryClass;
@@ -18,7 +21,7 @@ import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.FloodfillTable;
 
 /**
- * The probes of random members by which a floodfill proves that it reaches a share of a large table (R15). Finding the rest silent
+ * The probes of random members by which a floodfill proves that it reaches a share of a large table's voters (R15). Finding the rest silent
  * would take longer, within the budget, than the others need to remove it. A probe that waits or is lost proves nothing, so the budget
  * can only make a floodfill stop sooner.
  */
@@ -50,7 +53,7 @@ final class Census {
         final long position;
         final long drawMillis;
 
-        /** The number of members from which it was drawn. */
+        /** The number of voters from which it was drawn. */
         final int populationSize;
 
         final Population population;
@@ -91,8 +94,8 @@ final class Census {
         inclusionMillis = context.getMonotonicMillis();
     }
 
-    /** Probes {@code count} random members. */
-    void sendProbes(int count, BiConsumer<Contact, Prober.Result> listener) {
+    /** Probes {@code count} random members of {@code table}, which must include all voters. Only the probes of voters count. */
+    void sendProbes(FloodfillTable table, int count, BiConsumer<Contact, Prober.Result> listener) {
         long nowMillis = context.getMonotonicMillis();
         draws.removeIf(draw -> nowMillis - draw.drawMillis > MAX_AGE_MILLIS);
         int recentIndex = countSettledDraws() - RECENT_COUNT;
@@ -101,18 +104,19 @@ final class Census {
                 && getRecentReplyShare() < MIN_WHOLE_TABLE_REPLY_SHARE) {
             population = Population.UNSUSPECTED;
         }
-        FloodfillTable table = local.getTable();
+        FloodfillTable voters = context.electorate().getAllVoters(local.getTable());
         boolean omitsSuspects = population == Population.UNSUSPECTED;
-        int populationSize = table.size()
-                - 1
-                - (omitsSuspects ? departures.getSuspectedPositions().size() : 0);
+        int populationSize =
+                countPopulation(voters.size(), position -> voters.findFloodfill(position) != null, population);
         for (Contact peer : table.drawContacts(
                 context.environment().random(),
                 count,
                 member -> member.getPosition() != context.getOwnPosition()
                         && !(omitsSuspects && departures.isSuspected(member.getPosition())))) {
             Draw draw = new Draw(peer.getPosition(), nowMillis, populationSize, population);
-            draws.add(draw);
+            if (voters.contains(peer.routerKey())) {
+                draws.add(draw);
+            }
             prober.probePeers(QueryClass.CENSUS, List.of(peer), 1, result -> {
                 draw.outcome = result.hasReplied(draw.position) ? Outcome.REPLIED : Outcome.UNANSWERED;
                 listener.accept(peer, result);
@@ -129,31 +133,29 @@ final class Census {
                 .orElse(1);
     }
 
-    /**
-     * Returns the latest monotonic time since which the replies prove {@code isQuorum} in a subset of the table, or {@link Long#MIN_VALUE}.
-     * The subset has the {@code memberCount} members whose positions {@code isMember} accepts.
-     */
-    long findProofMillis(int memberCount, LongPredicate isMember, Predicate<TableReachability> isQuorum) {
-        int quorumSize =
-                SampleProof.findQuorumSize(memberCount, isQuorum) - (isMember.test(context.getOwnPosition()) ? 1 : 0);
-        // The members outside the subset were in the population too, unless it omitted them as suspects.
-        int nonMemberCount = local.getTable().size() - memberCount;
-        long unsuspectedNonMemberCount = nonMemberCount
-                - departures.getSuspectedPositions().stream()
-                        .filter(position ->
-                                local.getTable().findFloodfill(position) != null && !isMember.test(position))
-                        .count();
+    /** Returns the latest monotonic time since which the replies prove {@code isQuorum} among {@code subset}, or {@link Long#MIN_VALUE}. */
+    long findProofMillis(Electorate.VoterSet subset, Predicate<TableReachability> isQuorum) {
+        int quorumSize = SampleProof.findQuorumSize(subset.size(), isQuorum)
+                - (subset.contains(context.getOwnPosition()) ? 1 : 0);
+        FloodfillTable voters = context.electorate().getAllVoters(local.getTable());
+        Map<Population, Integer> subsetSizes = new EnumMap<>(Population.class);
+        Map<Population, Integer> voterCounts = new EnumMap<>(Population.class);
         Set<Long> sample = new HashSet<>();
         int populationSize = Integer.MAX_VALUE;
         int replyCount = 0;
         for (int index = countSettledDraws() - 1; index >= 0; index--) {
             Draw draw = draws.get(index);
-            if (!isMember.test(draw.position) || !sample.add(draw.position)) {
+            if (!subset.contains(draw.position) || !sample.add(draw.position)) {
                 continue;
             }
-            long excludedCount = draw.population == Population.WHOLE_TABLE ? nonMemberCount : unsuspectedNonMemberCount;
-            // The smallest population has the largest share of members that can reply without a quorum.
-            populationSize = Math.min(populationSize, draw.populationSize - (int) excludedCount);
+            int subsetSize = subsetSizes.computeIfAbsent(
+                    draw.population, kind -> countPopulation(subset.size(), subset::contains, kind));
+            int voterCount = voterCounts.computeIfAbsent(
+                    draw.population,
+                    kind -> countPopulation(voters.size(), position -> voters.findFloodfill(position) != null, kind));
+            // The smallest population has the largest share of members that can reply without a quorum. All voters that
+            // have left the population since the draw may be outside the subset, and all that have entered it inside.
+            populationSize = Math.min(populationSize, subsetSize - Math.max(0, voterCount - draw.populationSize));
             if (draw.outcome == Outcome.REPLIED
                     && SampleProof.provesQuorum(
                             Math.max(populationSize, sample.size()), quorumSize, sample.size(), ++replyCount)) {
@@ -161,6 +163,16 @@ final class Census {
             }
         }
         return Long.MIN_VALUE;
+    }
+
+    /** Returns how many of the {@code memberCount} members whose positions {@code isMember} accepts are in {@code kind} now. */
+    private int countPopulation(int memberCount, LongPredicate isMember, Population kind) {
+        long suspectCount = kind == Population.UNSUSPECTED
+                ? departures.getSuspectedPositions().stream()
+                        .filter(isMember::test)
+                        .count()
+                : 0;
+        return memberCount - (isMember.test(context.getOwnPosition()) ? 1 : 0) - (int) suspectCount;
     }
 
     /** Replies arrive before timeouts, so the draws from the first pending one on are no random sample yet. */

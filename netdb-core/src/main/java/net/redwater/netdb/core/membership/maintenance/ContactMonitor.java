@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.Electorate;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.PreparedRemovals;
@@ -77,12 +78,14 @@ final class ContactMonitor {
 
     /** Probes one random floodfill. Heartbeats skip suspects, so their replies say nothing about the majority unless {@code removalAllowed}. */
     void sendHeartbeat(BooleanSupplier removalAllowed, BiConsumer<Contact, Prober.Result> listener) {
-        census.sendProbes(1, (peer, result) -> {
+        census.sendProbes(local.getTable(), 1, (peer, result) -> {
             boolean replied = result.replies().containsKey(peer.getPosition());
             if (replied) {
                 heartbeatReplyMillis = context.getMonotonicMillis();
             }
-            countConsecutiveReplies(replied && removalAllowed.getAsBoolean() && isTableSmall());
+            if (context.electorate().getSettledVoters(local.getTable()).contains(peer.routerKey())) {
+                countConsecutiveReplies(replied && removalAllowed.getAsBoolean() && isTableSmall());
+            }
             listener.accept(peer, result);
         });
     }
@@ -107,27 +110,34 @@ final class ContactMonitor {
         }
     }
 
-    /** Returns the counts for the table that others have if they have completed this floodfill's prepared removals. */
-    TableReachability getRemainingReachability() {
-        return getRemainingReachability(Long.MIN_VALUE);
+    boolean reachesTwoThirdsOfRemainingVoters() {
+        return streamRemainingReachabilities(Long.MIN_VALUE).allMatch(TableReachability::hasOverTwoThirds);
     }
 
-    private TableReachability getRemainingReachability(long sinceMillis) {
-        TableReachability table = departures.getReachabilitySince(local.getTable(), sinceMillis);
-        Set<Long> pendingPositions = preparedRemovals.findPendingPositions(local.getTable());
-        return new TableReachability(
-                table.memberCount() - pendingPositions.size(),
-                table.silentCount()
-                        - (int) pendingPositions.stream()
-                                .filter(position -> departures.isUnreachableSince(position, sinceMillis))
-                                .count());
+    /** Returns the voters of the table that others have if they have completed this floodfill's prepared removals. */
+    private List<Electorate.VoterSet> getRemainingVoters() {
+        FloodfillTable table = local.getTable();
+        return context.electorate().getRemainingVoters(table, preparedRemovals.findPendingPositions(table));
+    }
+
+    private Stream<TableReachability> streamRemainingReachabilities(long sinceMillis) {
+        return getRemainingVoters().stream()
+                .map(voters -> new TableReachability(
+                        voters.size(),
+                        departures
+                                        .getReachabilitySince(voters.table(), sinceMillis)
+                                        .silentCount()
+                                - (int) voters.excludedPositions().stream()
+                                        .filter(position -> departures.isUnreachableSince(position, sinceMillis))
+                                        .count()));
     }
 
     /** Marks this floodfill as cut off from any of {@code tables}, or ends that. Returns whether that is a change. */
     boolean updateCutOff(List<FloodfillTable> tables, boolean isolated) {
-        TableReachability table = departures.getReachability(local.getTable());
         long nowMillis = context.getMonotonicMillis();
-        if (2 * table.silentCount() < table.memberCount()
+        if (context.electorate().getVoterTables(local.getTable()).stream()
+                        .map(departures::getReachability)
+                        .allMatch(voters -> 2 * voters.silentCount() < voters.memberCount())
                 && !isolated
                 && nowMillis - heartbeatReplyMillis < MIN_INTERRUPTION_MILLIS
                 && (isTableSmall() || census.getRecentReplyShare() >= 0.5)) {
@@ -152,7 +162,7 @@ final class ContactMonitor {
 
     /** Returns whether over two thirds of one of {@code tables}, or of the remaining table, have failed probes since {@code sinceMillis}. */
     private boolean hasLostTwoThirdsSince(List<FloodfillTable> tables, long sinceMillis) {
-        return getRemainingReachability(sinceMillis).isCutOff()
+        return streamRemainingReachabilities(sinceMillis).anyMatch(TableReachability::isCutOff)
                 || tables.stream()
                         .anyMatch(table -> departures
                                 .getReachabilitySince(table, sinceMillis)
@@ -169,13 +179,10 @@ final class ContactMonitor {
         }
         Predicate<TableReachability> isQuorum = counts -> !counts.isCutOff();
         long proofMillis = findProofMillis(tables, isQuorum);
-        FloodfillTable table = local.getTable();
-        Set<Long> pendingPositions = preparedRemovals.findPendingPositions(table);
-        if (!pendingPositions.isEmpty()) {
-            LongPredicate isRemaining =
-                    position -> table.findFloodfill(position) != null && !pendingPositions.contains(position);
-            proofMillis = Math.min(
-                    proofMillis, census.findProofMillis(table.size() - pendingPositions.size(), isRemaining, isQuorum));
+        for (Electorate.VoterSet voters : getRemainingVoters()) {
+            if (!voters.excludedPositions().isEmpty() || !tables.contains(voters.table())) {
+                proofMillis = Math.min(proofMillis, census.findProofMillis(voters, isQuorum));
+            }
         }
         if (proofMillis > thirdProofMillis) {
             thirdProofMillis = proofMillis;
@@ -186,8 +193,7 @@ final class ContactMonitor {
 
     private long findProofMillis(List<FloodfillTable> tables, Predicate<TableReachability> isQuorum) {
         return tables.stream()
-                .mapToLong(table -> census.findProofMillis(
-                        table.size(), position -> table.findFloodfill(position) != null, isQuorum))
+                .mapToLong(table -> census.findProofMillis(new Electorate.VoterSet(table, Set.of()), isQuorum))
                 .min()
                 .orElseThrow();
     }
@@ -197,11 +203,12 @@ final class ContactMonitor {
         if (context.getMonotonicMillis() - proofMillis >= ageMillis
                 && census.getRecentReplyShare() > 0
                 && context.channel().countWaitingQueries(QueryClass.CENSUS) < EXTRA_PROBES_PER_TICK) {
-            census.sendProbes(EXTRA_PROBES_PER_TICK, (peer, result) -> {
-                if (result.isServing(peer.getPosition())) {
-                    departures.handleHeartbeat(peer.getPosition(), result);
-                }
-            });
+            census.sendProbes(
+                    context.electorate().getAllVoters(local.getTable()), EXTRA_PROBES_PER_TICK, (peer, result) -> {
+                        if (result.isServing(peer.getPosition())) {
+                            departures.handleHeartbeat(peer.getPosition(), result);
+                        }
+                    });
         }
     }
 

@@ -2,7 +2,7 @@ package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.List;
 import net.redwater.netdb.core.membership.probe.Prober;
-import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.TableReachability;
@@ -12,10 +12,6 @@ import net.redwater.netdb.core.membership.state.TableReachability;
  * the rest have stopped answering (R15). So at most one side of a partition removes the other.
  */
 final class RemovalGuard {
-    /** A minority stops renewing its {@link MajorityLease} within a removal delay, and answers for a read lag after its expiry. */
-    private static final long LEASE_MARGIN_MILLIS =
-            SlotSchedule.REMOVAL_DELAY_MILLIS + SlotSchedule.MAX_READ_LAG_MILLIS;
-
     private static final long MAX_REPLY_AGE_MILLIS = 120_000;
     private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
@@ -79,7 +75,7 @@ final class RemovalGuard {
             boolean confirmed,
             boolean refused) {
         long nowMillis = context.getMonotonicMillis();
-        preparationAllowed = confirmed && tables.stream().allMatch(TableReachability::allowsRemovals);
+        preparationAllowed = confirmed && tables.stream().allMatch(TableReachability::hasOverTwoThirds);
         if (!preparationAllowed) {
             preparationClosedMillis = nowMillis;
         }
@@ -129,9 +125,8 @@ final class RemovalGuard {
         return closedMillis;
     }
 
-    /** Returns the silence after which a minority holds no live record from before it, and answers no lookup. */
     long getLossTimeoutMillis() {
-        return context.getParameters().getMaxRetentionMillis() + LEASE_MARGIN_MILLIS;
+        return MajorityLease.getLossTimeoutMillis(context.getParameters());
     }
 
     /** Returns whether removals have been blocked for the loss timeout, although a majority was reachable throughout. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
@@ -58,6 +59,7 @@ public final class RosterMaintainer {
 
     private final MembershipContext context;
     private final LocalRoster local;
+    private final MembershipStore store;
     private final MajorityLease lease;
     private final SplitState splitState;
     private final BackupHolder backupHolder;
@@ -105,6 +107,7 @@ public final class RosterMaintainer {
             Runnable changeListener) {
         this.context = context;
         this.local = local;
+        this.store = store;
         this.lease = lease;
         this.backupHolder = backupHolder;
         this.splitState = splitState;
@@ -307,10 +310,12 @@ public final class RosterMaintainer {
 
         removalAgreement.handleTick();
         // No admission during a split changes the proportions of the common table.
-        List<FloodfillTable> countedTables =
+        List<FloodfillTable> wholeTables =
                 Stream.of(local.getTable(), getCommonTable()).distinct().toList();
-        List<FloodfillTable> countedSubsets =
-                countedTables.stream().map(this::getReducedTable).toList();
+        List<FloodfillTable> countedTables = context.electorate().getVoterTables(wholeTables);
+        List<FloodfillTable> countedSubsets = context.electorate()
+                .getVoterTables(wholeTables.stream().map(this::getReducedTable).toList());
+        TableReachability members = departures.getReachability(local.getTable());
         List<TableReachability> tables =
                 countedTables.stream().map(departures::getReachability).toList();
         List<TableReachability> reducedTables =
@@ -321,17 +326,20 @@ public final class RosterMaintainer {
                 refresher.isIsolated(),
                 local.isRecentlyConfirmed(),
                 removalAgreement.isRefused());
-        updateSplit(tables, reducedTables);
+        updateSplit(members, tables, reducedTables);
         if (isDetectionComplete() && !lease.isExpired() && contact.reachesHalf(countedSubsets)) {
             lease.renewLease();
         }
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
-        local.setDegraded(tables.stream().anyMatch(table -> table.isDegraded(optedOutCount)));
+        local.setDegraded(members.isDegraded(optedOutCount) || tables.stream().anyMatch(table -> table.isDegraded(0)));
         if (contact.updateCutOff(countedTables, refresher.isIsolated())) {
             refresher.refreshNow();
             changeListener.run();
         }
-        replicaLease.setContinuous(enrollment.isOptedOut() || tables.get(0).isCutOffWithout(optedOutCount));
+        // Any silent member may have the vote of an opted-out one.
+        replicaLease.setContinuous(enrollment.isOptedOut()
+                || new TableReachability(tables.get(0).memberCount(), members.silentCount())
+                        .isCutOffWithout(optedOutCount));
         if (RemovalSchedule.of(local.getTable()) != RemovalSchedule.SMALL) {
             // The budget spreads the final probes over many seconds, and each is evidence only briefly.
             prepareRemovals(context.getSlotClockMillis());
@@ -357,12 +365,19 @@ public final class RosterMaintainer {
         return splitState.isSplit() ? splitState.getCommonTable(local.getRoster()) : local.getTable();
     }
 
+    private boolean holdsAmongVoters(FloodfillTable table, Predicate<TableReachability> threshold) {
+        return context.electorate().getVoterTables(table).stream()
+                .map(departures::getReachability)
+                .allMatch(threshold);
+    }
+
     private boolean isDetectionComplete() {
         return tickMillis - probingSinceMillis >= ContactMonitor.DETECTION_MILLIS;
     }
 
     /** A member counts as reachable until a probe fails, so good counts prove nothing just after a start or a pause. */
-    private void updateSplit(List<TableReachability> tables, List<TableReachability> reducedTables) {
+    private void updateSplit(
+            TableReachability members, List<TableReachability> tables, List<TableReachability> reducedTables) {
         long nowMillis = context.getMonotonicMillis();
         if (nowMillis - tickMillis > ContactMonitor.DETECTION_MILLIS) {
             probingSinceMillis = nowMillis;
@@ -371,20 +386,21 @@ public final class RosterMaintainer {
         boolean split = tables.stream().anyMatch(TableReachability::isSplit);
         boolean blocked = removalAgreement.isRefused()
                 || guard.isHeld()
-                || !tables.stream().allMatch(TableReachability::allowsRemovals);
+                || !tables.stream().allMatch(TableReachability::hasOverTwoThirds);
         // Members that refuse a removal may bridge a split, in which the silent side knows no admission since its
         // start.
         bridged = !split
-                && ((removalAgreement.isRefused() && tables.get(0).maySilentMembersRead())
+                && ((removalAgreement.isRefused() && members.maySilentMembersRead())
                         || reducedTables.stream().anyMatch(TableReachability::isSplit));
         if (split || isDetectionComplete()) {
             splitState.setSplit(
                     split || bridged,
-                    (bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0) + getDetectionDelayMillis(tables.get(0)));
+                    (bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0) + getDetectionDelayMillis(members));
         }
         if (blocked || isDetectionComplete()) {
             guard.setBlocked(blocked);
         }
+        context.electorate().updateCutoffs(store, !blocked && guard.allowsPreparation() && isDetectionComplete());
     }
 
     /** Returns how much longer than in a small table it has taken to find the silent members, with half of the budget. */
@@ -471,8 +487,9 @@ public final class RosterMaintainer {
     private void advanceRemovals() {
         prepareRemovals(slotMillis);
         if (guard.isBlockedForLossTimeout()
-                && departures.getReachability(getCommonTable()).reachesMajority()
-                && departures.getReachability(getReducedTable(getCommonTable())).stopsSilentMembersAfterLoss()) {
+                && holdsAmongVoters(getCommonTable(), TableReachability::reachesMajority)
+                && holdsAmongVoters(
+                        getReducedTable(getCommonTable()), TableReachability::stopsSilentMembersAfterLoss)) {
             preparedRemovals.prepareRemovalsAfterLoss(retainMinimumTable(departures.getSilentMembers(0).stream()
                     .filter(member -> isOptedOut(member.getPosition()) || hasLostContact(member.getPosition()))
                     .toList()));
@@ -499,7 +516,7 @@ public final class RosterMaintainer {
                                         preparationMillis, guard.getOpenSinceMillis(), guard.getHeldMillis()))
                                 : List.of()));
         preparedRemovals.deleteCompletedRemovals(guard.isOpen() && !guard.isHeld());
-        if (isDetectionComplete() && contact.getRemainingReachability().hasOverTwoThirds()) {
+        if (isDetectionComplete() && contact.reachesTwoThirdsOfRemainingVoters()) {
             removalAgreement.withdrawExpiredRemovals(!guard.isHeld());
         }
     }

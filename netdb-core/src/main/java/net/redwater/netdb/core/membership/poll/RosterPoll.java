@@ -399,9 +399,13 @@ public final class RosterPoll {
         return mayLaterMembersServeAlone(member -> !(recovered && member.activationMillis() <= vote.recoveryMillis()));
     }
 
-    private boolean mayLaterMembersServeAlone(Predicate<Member> filter) {
-        FloodfillTable table = context.cache()
+    private FloodfillTable getPolledTable() {
+        return context.cache()
                 .getTable(context.getCrypto(), bases.get(0), bases.get(0).getStage(context.getWallMillis()));
+    }
+
+    private boolean mayLaterMembersServeAlone(Predicate<Member> filter) {
+        FloodfillTable table = getPolledTable();
         long laterCount = bases.get(0).getMembers().stream()
                 .filter(member -> table.contains(member.getKey())
                         && !context.isFounder(member.getPosition())
@@ -587,8 +591,9 @@ public final class RosterPoll {
                 .map(Contact::getPosition)
                 .filter(position -> bases.get(0).findMember(position) != null && !delta.affectsPosition(position))
                 .toList();
+        FloodfillTable electorate = context.electorate().getSettledVoters(getPolledTable());
         return tally.countVoters(
-                voter -> keptPositions.contains(voter.getPosition()),
+                voter -> keptPositions.contains(voter.getPosition()) && electorate.contains(voter.routerKey()),
                 roster -> roster.findMember(context.getOwnPosition()) != null
                         && keptPositions.stream().allMatch(position -> roster.findMember(position) != null));
     }

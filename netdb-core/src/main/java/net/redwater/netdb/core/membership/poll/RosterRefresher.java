@@ -217,10 +217,12 @@ public final class RosterRefresher {
     /**
      * Removed floodfills that return together can be most of a sample, and would confirm their old roster to each other. Their own
      * polls end within a round trip, so such a poll is repeated. The limit keeps liars from blocking a network's restart.
+     * It asks only voters, so that newcomers neither decide a large change nor isolate this router by their silence.
      */
     private void pollWidely(int repetitionCount) {
-        PeerSample sample =
-                PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT).replacePeers(movedPeers);
+        PeerSample sample = PeerSample.draw(
+                        context, context.electorate().getAllVoters(local.getTable()), WIDE_PEER_COUNT)
+                .replacePeers(movedPeers);
         movedPeers.clear();
         startPoll(sample, RosterPoll.Requirement.MAJORITY_OR_FRESH, downloadTimeoutMillis, result -> {
             if (result.delta() != null
@@ -328,9 +330,15 @@ public final class RosterRefresher {
     }
 
     /** Returns whether the poll's voters make an exact count of the members that list this floodfill unnecessary. */
-    private static boolean isListedBySample(RosterPoll.Result result, FloodfillTable table) {
+    private boolean isListedBySample(RosterPoll.Result result, FloodfillTable table) {
+        int voterCount = context.electorate().getAllVoters(table).size();
+        int ownCount = context.electorate()
+                        .getSettledVoters(table)
+                        .contains(context.identity().key())
+                ? 1
+                : 0;
         return result.listingCount() >= CONCLUSIVE_LISTING_COUNT
-                || !new TableReachability(table.size(), table.size() - 1 - result.listingCount()).isCutOff();
+                || !new TableReachability(voterCount, voterCount - ownCount - result.listingCount()).isCutOff();
     }
 
     /** Fewer than a third of a table are removed together, or fewer than half once their leases have expired. */

@@ -29,7 +29,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
- * Puts questions to the members of a table in random order, until their replies {@link SampleProof prove} that a quorum agrees to each, or
+ * Puts questions to the voters of a table in random order, until their replies {@link SampleProof prove} that a quorum agrees to each, or
  * that none does. A small table is thereby counted exactly. A member that disagrees counts as silent, so a liar gains nothing by that.
  */
 public final class QuorumProbe {
@@ -84,9 +84,12 @@ public final class QuorumProbe {
     }
 
     private final MembershipContext context;
-    private final FloodfillTable table;
+
+    /** The sets of voters that are yet to be counted. */
+    private final Queue<FloodfillTable> voterTables;
+
     private final Questions questions;
-    private final int quorumSize;
+    private final Predicate<TableReachability> isQuorum;
     private final Consumer<BitSet> callback;
     private final int[] agreementCounts;
     private final int[] failureCounts;
@@ -103,6 +106,7 @@ public final class QuorumProbe {
     private QueryClass queryClass = QueryClass.COUNT;
     private Effort effort = Effort.EXHAUSTIVE;
     private long deadlineMillis = Long.MAX_VALUE;
+    private int quorumSize;
     private int maxSampleSize;
 
     /** The failures that leave no proof within {@code maxSampleSize}. */
@@ -116,7 +120,7 @@ public final class QuorumProbe {
     /** The retries that wait until no further member can be asked instead. */
     private final Queue<Runnable> deferredRetries = new ArrayDeque<>();
 
-    /** {@code callback} runs once, with the indexes of the questions for which the agreeing members of {@code table} satisfy {@code isQuorum}. */
+    /** {@code callback} runs once, with the indexes of the questions for which the agreeing voters of {@code table} satisfy {@code isQuorum}. */
     public QuorumProbe(
             MembershipContext context,
             FloodfillTable table,
@@ -125,9 +129,9 @@ public final class QuorumProbe {
             Consumer<BitSet> callback) {
         this.context = context;
         this.questions = questions;
-        this.table = table;
+        this.isQuorum = isQuorum;
         this.callback = callback;
-        quorumSize = SampleProof.findQuorumSize(table.size(), isQuorum);
+        voterTables = new ArrayDeque<>(context.electorate().getVoterTables(table));
         agreementCounts = new int[questions.count()];
         failureCounts = new int[questions.count()];
         verdicts = new Verdict[questions.count()];
@@ -217,6 +221,8 @@ public final class QuorumProbe {
     }
 
     public void sendProbes() {
+        FloodfillTable table = voterTables.remove();
+        quorumSize = SampleProof.findQuorumSize(table.size(), isQuorum);
         List<Floodfill> members = table.getFloodfills().stream()
                 .filter(member -> !isSilent.test(member.getPosition()))
                 .toList();
@@ -292,7 +298,18 @@ public final class QuorumProbe {
         for (int index = 0; index < verdicts.length; index++) {
             reached.set(index, verdicts[index] == Verdict.REACHED);
         }
-        callback.accept(reached);
+        if (reached.isEmpty() || voterTables.isEmpty()) {
+            callback.accept(reached);
+            return;
+        }
+        pendingWork.clear();
+        expectedMembers.clear();
+        deferredRetries.clear();
+        askedCount = 0;
+        Arrays.fill(agreementCounts, 0);
+        Arrays.fill(failureCounts, 0);
+        reached.stream().forEach(index -> verdicts[index] = Verdict.NEEDS_SAMPLE);
+        sendProbes();
     }
 
     private void askMember(Contact member) {

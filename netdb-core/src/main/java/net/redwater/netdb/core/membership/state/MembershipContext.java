@@ -38,6 +38,7 @@ public record MembershipContext(
         MembershipCache cache,
         NetworkClock clock,
         ClockOffsetEstimator clockOffsets,
+        Electorate electorate,
         SharedSettings settings) {
 
     /** The usual timeout of a membership request. */

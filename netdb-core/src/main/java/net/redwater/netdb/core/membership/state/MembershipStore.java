@@ -21,6 +21,7 @@ public final class MembershipStore {
         MAJORITY_CONTACT('m'),
         SPLIT_START('s'),
         LOSS_START('l'),
+        VOTER_CUTOFFS('e'),
         ROSTER_BACKUP('b'),
         OBSOLETE_BACKUP_TIME('w'),
         RECOVERY_TIME('d'),

@@ -3,16 +3,9 @@ package net.redwater.netdb.core.membership.state;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
-/** How many members of a table fail this floodfill's probes. Each threshold of R15 is a method. */
+/** How many of a table's {@link Electorate voters} fail this floodfill's probes. Each threshold of R15 is a method. */
 public record TableReachability(int memberCount, int silentCount) {
-    /** Probes are rate-limited, so in a very large table a third cannot be found silent before the first removal. */
-    private static final int MAX_SILENT_COUNT = 1000;
-
     /** Returns whether the silent members, if they run behind a partition, find themselves {@link #isCutOff cut off}. */
-    public boolean allowsRemovals() {
-        return hasOverTwoThirds() && silentCount < MAX_SILENT_COUNT;
-    }
-
     public boolean hasOverTwoThirds() {
         return 3 * silentCount < memberCount;
     }
@@ -33,7 +26,7 @@ public record TableReachability(int memberCount, int silentCount) {
 
     /** Returns whether the silent members could keep their table current, and make a read in it, which takes half of a group. */
     public boolean isSplit() {
-        return !allowsRemovals() && maySilentMembersRead();
+        return !hasOverTwoThirds() && maySilentMembersRead();
     }
 
     public boolean maySilentMembersRead() {
