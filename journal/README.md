@@ -111,6 +111,7 @@ each decision; [docs](../docs) has the current ones.
 - [Sharing a relay's tunnel table](relay-table.md)
 - [One estimator and one health state per tunnel](tunnel-health.md)
 - [Avoiding the slowest tunnel of five](slowest-tunnel.md)
+- [Lookups on hosts that stall](stalling-hosts.md)
 - [Redundancy by the rank of a tunnel](graded-redundancy.md)
 - [Repairing loss with half the acknowledgments](link-repair.md)
 

@@ -40,10 +40,16 @@ final class AdmissionController implements Admission {
     /** A late sample stands for the time since the previous one, up to this, so that a single pause is no overload. */
     private static final long MAX_SAMPLE_WEIGHT_MILLIS = 500;
 
-    /** A mean timer lag above this ends the slack. Timers have a resolution of 1 ms. */
-    private static final double SLACK_LAG_MILLIS = 2;
+    /** A longer timer lag starts the sampling. Timers have a resolution of 1 ms. */
+    private static final double MIN_LAG_MILLIS = 2;
 
-    /** With the gain, this keeps four late samples below {@link #SLACK_LAG_MILLIS}. */
+    /** Only a standing queue ends the slack. A host that merely stalls has the capacity for repairs; see journal/stalling-hosts.md. */
+    private static final double SLACK_PROCESSOR_MILLIS = 5;
+
+    /** The slack does not return above this mean lag, at which the optional work would restore the queue. */
+    private static final double SLACK_RETURN_LAG_MILLIS = 6;
+
+    /** The mean lag measures how often timers are late, so a long stall counts no more than this. */
     private static final double MAX_LAG_SAMPLE_MILLIS = 15;
 
     private static final double MEAN_LAG_GAIN = 1.0 / 32;
@@ -187,7 +193,7 @@ final class AdmissionController implements Admission {
     }
 
     private boolean isDelayed(long nowMillis) {
-        return (double) environment.scheduler().getLagMillis() > SLACK_LAG_MILLIS
+        return (double) environment.scheduler().getLagMillis() > MIN_LAG_MILLIS
                 || uplink.getQueueDelayMillis(nowMillis) > SLACK_UPLINK_MILLIS
                 || disk.getQueueDelayMillis(nowMillis) > SLACK_DISK_MILLIS;
     }
@@ -196,7 +202,7 @@ final class AdmissionController implements Admission {
     private void handleTimer() {
         long nowMillis = getNowMillis();
         sampleDelaysIfDue(nowMillis);
-        sampling = (isDelayed(nowMillis) || meanLagMillis > SLACK_LAG_MILLIS / 2)
+        sampling = (isDelayed(nowMillis) || meanLagMillis > MIN_LAG_MILLIS / 2)
                 && (nowMillis - decidedAtMillis < IDLE_TIMEOUT_MILLIS
                         || pressureDelay.getMillis() > MIN_PRESSURE_PROCESSOR_MILLIS);
         if (sampling) {
@@ -225,7 +231,8 @@ final class AdmissionController implements Admission {
             queuedAtMillis = nowMillis;
             queuedMillis.addAmount((double) weightMillis, nowMillis);
         }
-        if (meanLagMillis > SLACK_LAG_MILLIS
+        if (processorDelay.getMillis() > SLACK_PROCESSOR_MILLIS
+                || (nowMillis < slackFromMillis && meanLagMillis > SLACK_RETURN_LAG_MILLIS)
                 || uplinkDelay.getMillis() > SLACK_UPLINK_MILLIS
                 || disk.getQueueDelayMillis(nowMillis) > SLACK_DISK_MILLIS) {
             slackFromMillis = nowMillis + SLACK_HOLD_MILLIS;

@@ -33,6 +33,19 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void frequentStallsKeepTheSlackButPreventItsReturnAfterAStandingQueue() {
+        runWithFrequentStalls(10_000);
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isTrue();
+
+        runWithLag(20, 1000);
+        runWithFrequentStalls(10_000);
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isFalse();
+
+        runWithLag(0, 6000);
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isTrue();
+    }
+
+    @Test
     void smallStandingQueueEndsOptionalWorkForFiveSecondsAndRefusesNothingElse() {
         runWithLag(20, 1000);
 
@@ -141,6 +154,14 @@ class AdmissionControllerTest {
 
     private static LoadControl createLoadControl(Environment environment) {
         return new LoadControl(environment, NetworkParameters.createDefault(1), 128_000, FLOODFILL::equals);
+    }
+
+    /** Timers are late for 60% of the time, but the queue empties four times a second. */
+    private void runWithFrequentStalls(long durationMillis) {
+        for (long millis = 0; millis < durationMillis; millis += 250) {
+            runWithLag(60, 150);
+            runWithLag(0, 100);
+        }
     }
 
     private void runWithLag(long lagMillis, long durationMillis) {
