@@ -50,3 +50,42 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The clock differs from the network's by more than 10 s.
+      - alert: NetdbTableShrinking
+        expr: netdb_known_floodfills < 0.8 * max_over_time(netdb_known_floodfills[1h])
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The network has lost a fifth of its floodfills within an hour.
+      - alert: NetdbFloodfillsSilent
+        expr: >
+          sum without (state) (netdb_floodfills_by_reply_state{state="silent"})
+          / sum without (state) (netdb_floodfills_by_reply_state{state!="unknown"}) > 0.15
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Over 15% of the floodfills that this router asks do not reply; netdb floodfills lists them.
+      - alert: NetdbHighChurn
+        expr: >
+          increase(netdb_floodfill_table_additions_total[30m]) + increase(netdb_floodfill_table_removals_total[30m])
+          > clamp_min(0.5 * netdb_known_floodfills, 4)
+        labels: { severity: warning }
+        annotations:
+          summary: The changes of the table within 30 minutes exceed half of its size.
+      - alert: NetdbReleaseOutdated
+        expr: netdb_later_release_floodfills > 0.5 * netdb_known_floodfills
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Over half of the floodfills run a later release; upgrade this router.
+      - alert: NetdbKeySpaceCluster
+        expr: netdb_largest_key_space_cluster >= 5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Floodfills or candidates surround one position, as Sybils do; see docs/monitoring.md.
+      - alert: NetdbAddressPrefixCluster
+        expr: netdb_largest_address_prefix > clamp_min(0.1 * netdb_known_floodfills, 8)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: One address prefix has over a tenth of the floodfills; see docs/monitoring.md.

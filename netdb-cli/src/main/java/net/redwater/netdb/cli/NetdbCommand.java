@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import net.redwater.netdb.cli.api.DelegateCommand;
+import net.redwater.netdb.cli.api.FloodfillsCommand;
 import net.redwater.netdb.cli.api.KeygenCommand;
 import net.redwater.netdb.cli.api.LookupCommand;
 import net.redwater.netdb.cli.api.OptionsCommand;
@@ -74,6 +75,7 @@ public final class NetdbCommand {
             ServiceCommand.class,
             LookupCommand.class,
             ReplicasCommand.class,
+            FloodfillsCommand.class,
             OptionsCommand.class,
             SampleCommand.class,
             ScenarioCommand.class,

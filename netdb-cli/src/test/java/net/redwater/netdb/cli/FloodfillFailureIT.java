@@ -32,6 +32,8 @@ final class FloodfillFailureIT {
             JsonNode closest = runJsonCommand("replicas", "--data-dir", publisher, service.address())
                     .get("closest");
             assertThat(closest).hasSize(8);
+            assertThat(runJsonCommand("floodfills", "--data-dir", publisher).findValues("key"))
+                    .containsAll(closest);
             Member emptied = devnet.getMember(closest.get(0));
             emptied.killProcess();
             devnet.getMember(closest.get(1)).killProcess();

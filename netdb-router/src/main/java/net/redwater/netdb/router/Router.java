@@ -2,6 +2,7 @@ package net.redwater.netdb.router;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -10,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeStatus;
@@ -28,10 +30,16 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.RouterConfig;
+import net.redwater.netdb.router.monitoring.ConnectionDiagnosis;
+import net.redwater.netdb.router.monitoring.HealthLogger;
 import net.redwater.netdb.router.monitoring.Monitor;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
+import net.redwater.netdb.router.monitoring.ReplyMonitor;
 import net.redwater.netdb.router.monitoring.RouterSampler;
 import net.redwater.netdb.router.monitoring.RouterSnapshot;
+import net.redwater.netdb.router.monitoring.TableChangeCounter;
+import net.redwater.netdb.router.monitoring.TableSnapshot;
+import net.redwater.netdb.router.runtime.AsyncLogger;
 import net.redwater.netdb.router.runtime.UdpSocket;
 
 /**
@@ -71,6 +79,7 @@ public final class Router implements AutoCloseable {
     private final SampleDispatcher samples;
     private final Environment environment;
     private final DuplicateDetector duplicateDetector;
+    private final ConnectionDiagnosis connectionDiagnosis;
 
     /** Runs on the loop, like all code that touches the core. */
     private Router(
@@ -88,7 +97,9 @@ public final class Router implements AutoCloseable {
         this.apiToken = apiToken;
         UdpSocket socket = resources.getSocket();
         operationMetrics = new OperationMetrics();
-        environment = resources.createEnvironment().withTracer(operationMetrics.getTracer());
+        Environment hostEnvironment = resources.createEnvironment();
+        ReplyMonitor replyMonitor = new ReplyMonitor(socket, hostEnvironment.clock());
+        environment = hostEnvironment.withTransport(replyMonitor).withTracer(operationMetrics.getTracer());
         this.dispatcher = dispatcher;
         duplicateDetector = new DuplicateDetector(environment, resources.createOwnPublishObserver());
         node = new RouterNode(
@@ -98,12 +109,23 @@ public final class Router implements AutoCloseable {
                 config.createNodeOptions(socket.getLocalEndpoint(), new MembershipCache()),
                 interceptorDecorator.apply(duplicateDetector));
         ProtocolLogger protocolLogger = new ProtocolLogger();
-        node.getMembership()
-                .addListener(() -> protocolLogger.logChange(node.getMembership().getProtocolStatus()));
+        TableChangeCounter tableChanges = new TableChangeCounter(environment.metrics());
+        Membership membership = node.getMembership();
+        membership.addListener(() -> {
+            protocolLogger.logChange(membership.getProtocolStatus());
+            tableChanges.recordTable(membership.getTable());
+        });
+        connectionDiagnosis =
+                new ConnectionDiagnosis(environment, network, key, membership, replyMonitor, socket::getLocalEndpoint);
         dispatcher.setPublishRefusalListener(
                 refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));
         RouterSampler sampler = new RouterSampler(
-                environment, this::createStatus, socket::getTraffic, this::countServices, operationMetrics);
+                environment,
+                () -> new TableSnapshot(createStatus(), membership.getRoster()::findMember, replyMonitor.copyStates()),
+                config.bandwidthKbytesPerSecond() * 1000L,
+                socket::getTraffic,
+                this::countServices,
+                operationMetrics);
         monitor = new Monitor(operationMetrics, () -> dispatcher.submitQuery(sampler::takeSnapshot));
         publishers = new PublisherTable(node::createPublisher, environment.scheduler());
         durabilityGate = new DurabilityGate(environment.scheduler(), resources::flushServiceState);
@@ -117,7 +139,10 @@ public final class Router implements AutoCloseable {
                 this::createPublisher);
         options = new RouterOptions(dispatcher, environment, resources.getOptionsMirror(), node::setOptions);
         samples = new SampleDispatcher(dispatcher, node);
-        socket.setReceiver(node::handleDatagram);
+        socket.setReceiver((source, datagram) -> {
+            replyMonitor.recordReceivedDatagram(source, datagram);
+            node.handleDatagram(source, datagram);
+        });
         // The advertised address may be assigned to this host, or removed, at any time.
         socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
         node.runOnFirstTable(resources::deleteFirstStartMarker);
@@ -136,6 +161,9 @@ public final class Router implements AutoCloseable {
         node.start(resources.isFirstStart());
         services.start();
         sampler.start();
+        connectionDiagnosis.start();
+        new HealthLogger(environment.scheduler(), () -> createStatus().problems(), AsyncLogger.getLogger(Router.class))
+                .start();
         duplicateDetector.scheduleLookup(node, runMarker);
     }
 
@@ -339,6 +367,11 @@ public final class Router implements AutoCloseable {
         return dispatcher.submitQuery(() -> node.getReplicas(recordKey));
     }
 
+    /** Returns the floodfill table by position, without any traffic. */
+    public CompletableFuture<List<ListedFloodfill>> getFloodfills() {
+        return monitor.getFloodfills();
+    }
+
     /** Returns the source of the Prometheus metrics and the console's data. */
     public Monitor getMonitor() {
         return monitor;
@@ -387,9 +420,11 @@ public final class Router implements AutoCloseable {
         return new RouterSnapshot.ServiceCounts(publishers.countServices(), PublisherTable.MAX_SERVICE_COUNT);
     }
 
+    /** The problems of the host come first, since they can cause all others. */
     private NodeStatus createStatus() {
         return node.getStatus()
-                .withProblems(resources.findProblems())
+                .withCauses(connectionDiagnosis.findProblem().stream().toList())
+                .withCauses(resources.findProblems())
                 .withProblems(publishers.findProblem().stream().toList())
                 .withProblems(publishers.findLapseProblem().stream().toList())
                 .withProblems(services.findProblem().stream().toList())

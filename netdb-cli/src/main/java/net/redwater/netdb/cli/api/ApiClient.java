@@ -90,6 +90,10 @@ public final class ApiClient {
         return sendQuery("/v1/replicas/" + target.toSecretText());
     }
 
+    public JsonNode getFloodfills() {
+        return sendQuery("/v1/floodfills");
+    }
+
     public JsonNode getStatus() {
         return sendQuery("/v1/status");
     }

@@ -47,6 +47,8 @@ public final class RouterCommand implements Callable<Integer> {
     public static Router startRouter(ShutdownScope scope, Path dataDirectory) throws IOException {
         // Not a static field: every command instantiates this class, and few need logging.
         Logger logger = AsyncLogger.getLogger(Router.class);
+        logger.info(
+                "netdb {} on Java {}", RouterCommand.class.getPackage().getImplementationVersion(), Runtime.version());
         Router router = scope.openResource(() -> Router.start(dataDirectory));
         HttpApiServer server = scope.openResource(() -> HttpApiServer.start(router));
         logger.info("Router {} started on UDP {}", router.getKey(), router.getEndpoint());

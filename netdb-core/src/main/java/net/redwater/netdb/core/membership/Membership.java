@@ -25,6 +25,7 @@ import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.ClockOffsetEstimator;
@@ -184,6 +185,11 @@ public final class Membership implements MembershipView, RequestHandler {
 
     public Extensions getOwnExtensions() {
         return versions.getOwnExtensions();
+    }
+
+    /** Returns the entries of the table and of the upcoming members. */
+    public Roster getRoster() {
+        return local.getRoster();
     }
 
     public ProtocolStatus getProtocolStatus() {

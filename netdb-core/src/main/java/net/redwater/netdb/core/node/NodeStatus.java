@@ -10,7 +10,7 @@ import net.redwater.netdb.core.routing.FloodfillTable;
 /**
  * A snapshot of one router. It names no looked-up key and no service.
  *
- * @param problems why the router is not healthy, as sentences for its operator
+ * @param problems why the router is not healthy, as sentences for its operator; causes precede their consequences
  * @param roleReason why the router is or is not a floodfill
  * @param clockOffsetMillis the local clock minus the median of the peers' clocks
  */
@@ -44,9 +44,18 @@ public record NodeStatus(
 
     /** Returns this status with the problems that the router's host has found. */
     public NodeStatus withProblems(List<String> additionalProblems) {
+        return joinProblems(problems, additionalProblems);
+    }
+
+    /** Like {@link #withProblems}, for problems that precede the present ones. */
+    public NodeStatus withCauses(List<String> causes) {
+        return joinProblems(causes, problems);
+    }
+
+    private NodeStatus joinProblems(List<String> firstProblems, List<String> lastProblems) {
         return new NodeStatus(
                 routerKey,
-                Stream.concat(problems.stream(), additionalProblems.stream()).toList(),
+                Stream.concat(firstProblems.stream(), lastProblems.stream()).toList(),
                 role,
                 roleReason,
                 probationRemainingMillis,

@@ -74,6 +74,7 @@ public final class RouterNode {
     private final OwnRecord ownRecord;
     private final Presence presence;
     private final TunnelManager tunnelManager;
+    private final NetworkIdExchange networkIdExchange;
     private final Counter malformedDatagramCounter;
     private final Counter forbiddenSourceCounter;
     private final List<DirectoryClient> clients = new ArrayList<>();
@@ -157,6 +158,8 @@ public final class RouterNode {
                 () -> computeRoutingKey(routerKey));
         tunnelManager = new TunnelManager(
                 environment.withRandomStream("tunnel"), parameters, identity, presence, exchange, membership);
+        networkIdExchange =
+                new NetworkIdExchange(environment, identity.encryptionKeyPair().getPublicKey(), parameters.networkId());
         malformedDatagramCounter = environment
                 .metrics()
                 .getCounter("malformed_datagrams", "Datagrams dropped because they did not parse.");
@@ -219,6 +222,11 @@ public final class RouterNode {
             DatagramType type = DatagramType.of(datagram);
             if (type.isTunnelTraffic()) {
                 tunnelManager.handleDatagram(source, type, datagram);
+            } else if (type == DatagramType.NETWORK_ID_REQUEST || type == DatagramType.NETWORK_ID_REPLY) {
+                // A reply belongs to the socket of a diagnosis, and never to this one.
+                if (type == DatagramType.NETWORK_ID_REQUEST && !membership.isOptedOut()) {
+                    networkIdExchange.handleRequest(source, datagram);
+                }
             } else {
                 exchange.handleDatagram(source, type, datagram);
             }
@@ -358,7 +366,7 @@ public final class RouterNode {
             problems.add("Lookups and publishes are refused, because " + mismatch + ".");
         } else if (!membership.isReady() && latency == null) {
             problems.add("No current floodfill table: too few seeds or floodfills have answered"
-                    + (getClock().isVerified() ? "." : " and confirmed the clock. They ignore another network_id."));
+                    + (getClock().isVerified() ? "." : " and confirmed the clock."));
         }
         if (membership.isIsolated() && latency == null) {
             problems.add("Most floodfills are unreachable, so this router assumes that it is cut off.");

@@ -11,6 +11,8 @@ public enum DatagramType {
     UPLOAD_REQUEST(5),
     UPLOAD(6),
     BUSY(7),
+    NETWORK_ID_REQUEST(14),
+    NETWORK_ID_REPLY(15),
 
     BUILD_REQUEST(16),
     BUILD_REPLY(17),

@@ -17,6 +17,12 @@ import net.redwater.netdb.router.monitoring.Monitor;
 record MonitoringRoutes(Router router, NamedClients clients) {
     void addRoutes(RouteTable routes) {
         routes.addRoute(HttpMethod.GET, "/v1/status", request -> getStatus());
+        routes.addRoute(
+                HttpMethod.GET,
+                "/v1/floodfills",
+                request -> router.getFloodfills()
+                        .thenApply(FloodfillsJson::encodeFloodfills)
+                        .thenApply(CompleteResponse::ofJson));
         routes.addRoute(HttpMethod.GET, "/health", request -> getHealth());
         routes.addRoute(
                 HttpMethod.GET,

@@ -31,6 +31,8 @@ public final class ConsoleAssets {
             JAVASCRIPT,
             "/statistics.js",
             JAVASCRIPT,
+            "/api-panel.js",
+            JAVASCRIPT,
             "/dom.js",
             JAVASCRIPT);
 

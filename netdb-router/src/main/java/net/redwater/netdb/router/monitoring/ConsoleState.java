@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.routing.Floodfill;
+import net.redwater.netdb.router.ListedFloodfill.ReplyState;
 import net.redwater.netdb.router.runtime.SystemClock;
 
 /** The JSON that the console polls. It holds totals only: the page derives rates, so the router keeps no history. */
@@ -20,7 +21,8 @@ final class ConsoleState {
     private ConsoleState() {}
 
     static String format(RouterSnapshot snapshot, OperationMetrics operations) {
-        NodeStatus status = snapshot.status();
+        NodeStatus status = snapshot.getStatus();
+        Map<ReplyState, Long> replyCounts = snapshot.table().countByReplyState();
         ObjectNode state = JSON.objectNode()
                 .put("monotonic_ms", SystemClock.INSTANCE.getMonotonicMillis())
                 .put("router_key", status.routerKey().toString())
@@ -30,6 +32,9 @@ final class ConsoleState {
                 .put("reachability", OperationMetrics.formatLabel(status.reachability()))
                 .put("clock_offset_ms", status.clockOffsetMillis())
                 .put("floodfill_count", status.table().size())
+                .put("answering_count", replyCounts.getOrDefault(ReplyState.ANSWERING, 0L))
+                .put("silent_count", replyCounts.getOrDefault(ReplyState.SILENT, 0L))
+                .put("bandwidth_bytes_per_second", snapshot.bandwidthBytesPerSecond())
                 .put("candidate_count", status.candidatePositions().size())
                 .put("relay_count", status.knownRelayCount())
                 .put("tunnel_count", status.tunnelCount())
@@ -49,10 +54,11 @@ final class ConsoleState {
                                 Double.isFinite(bucket.getUpperBound()) ? Double.valueOf(bucket.getUpperBound()) : null)
                         .put("count", bucket.getCount()));
 
-        return state.set("key_space", describeKeySpace(status)).toString();
+        return state.set("key_space", describeKeySpace(snapshot.table())).toString();
     }
 
-    private static ObjectNode describeKeySpace(NodeStatus status) {
+    private static ObjectNode describeKeySpace(TableSnapshot table) {
+        NodeStatus status = table.status();
         List<Long> floodfillPositions = status.table().getFloodfills().stream()
                 .map(Floodfill::getPosition)
                 .toList();
@@ -64,8 +70,7 @@ final class ConsoleState {
         keySpace.set("established", countPerBin(bySeniority.getOrDefault(false, List.of())));
         keySpace.set("candidate", countPerBin(status.candidatePositions()));
         ArrayNode clusters = keySpace.putArray("clusters");
-        for (KeySpaceClusters.Cluster cluster :
-                KeySpaceClusters.findClusters(floodfillPositions, status.candidatePositions())) {
+        for (KeySpaceClusters.Cluster cluster : table.findClusters()) {
             clusters.addObject()
                     .put("bin", getBinIndex(cluster.position()))
                     .put("position", HexFormat.of().toHexDigits(cluster.position()))

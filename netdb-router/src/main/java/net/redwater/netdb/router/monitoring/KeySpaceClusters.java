@@ -20,7 +20,11 @@ final class KeySpaceClusters {
     private static final int MAX_CLUSTER_COUNT = 32;
 
     /** The members whose positions share their first {@code prefixBits} bits with {@code position}. */
-    record Cluster(long position, int prefixBits, int memberCount, int candidateCount) {}
+    record Cluster(long position, int prefixBits, int memberCount, int candidateCount) {
+        boolean containsPosition(long otherPosition) {
+            return Long.numberOfLeadingZeros(position ^ otherPosition) >= prefixBits;
+        }
+    }
 
     /** {@code score} is the negative logarithm of the probability that chance produces the clusters. */
     private record Selection(List<Cluster> clusters, double score) {}

@@ -1,8 +1,10 @@
 package net.redwater.netdb.router.monitoring;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import net.redwater.netdb.router.ListedFloodfill;
 
 /** Renders one router's state for Prometheus and for the console, off its event loop. Thread-safe. */
 public final class Monitor {
@@ -20,6 +22,11 @@ public final class Monitor {
     /** Returns every metric in the Prometheus text format. */
     public CompletableFuture<String> scrapeMetrics() {
         return snapshotSource.get().thenApply(snapshot -> PrometheusText.format(snapshot, operations));
+    }
+
+    /** Returns the floodfill table by position. */
+    public CompletableFuture<List<ListedFloodfill>> getFloodfills() {
+        return snapshotSource.get().thenApply(snapshot -> snapshot.table().listFloodfills());
     }
 
     /** Returns recent rates of traffic and requests. */

@@ -13,8 +13,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import net.redwater.netdb.core.membership.state.ProtocolStatus;
 import net.redwater.netdb.core.node.NodeStatus;
+import net.redwater.netdb.router.ListedFloodfill.ReplyState;
 
 /** Formats a router's state in the Prometheus text format. */
 final class PrometheusText {
@@ -25,7 +31,10 @@ final class PrometheusText {
 
     static String format(RouterSnapshot snapshot, OperationMetrics operations) {
         List<MetricSnapshot> metrics = new ArrayList<>(operations.collectMetrics());
-        metrics.addAll(createGauges(snapshot.status()));
+        metrics.addAll(createGauges(snapshot.getStatus()));
+        metrics.addAll(createTableGauges(snapshot.table()));
+        metrics.add(createGauge("bandwidth_limit_bytes_per_second", "The limit of the sending rate.", (double)
+                snapshot.bandwidthBytesPerSecond()));
         metrics.add(createGauge(
                 "services",
                 "Services that this router republishes, or has published in the last 30 s.",
@@ -47,7 +56,12 @@ final class PrometheusText {
     private static List<MetricSnapshot> createGauges(NodeStatus status) {
         Runtime runtime = Runtime.getRuntime();
         return List.of(
-                createRoleGauge(status.role()),
+                createLabeledGauge(
+                        "role",
+                        "1 for the router's current role.",
+                        "role",
+                        List.of(NodeStatus.Role.values()),
+                        role -> role == status.role() ? 1 : 0),
                 createGauge(
                         "healthy",
                         "1 if lookups work and, on a floodfill, it has caught up.",
@@ -78,13 +92,53 @@ final class PrometheusText {
                 createGauge("heap_max_bytes", "The limit of the Java heap.", (double) runtime.maxMemory()));
     }
 
-    private static MetricSnapshot createRoleGauge(NodeStatus.Role currentRole) {
+    private static List<MetricSnapshot> createTableGauges(TableSnapshot table) {
+        Map<ReplyState, Long> replyCounts = table.countByReplyState();
+        Map<Integer, Long> versionCounts = table.countByMaxVersion();
+        ProtocolStatus protocol = table.status().protocol();
+        return List.of(
+                createLabeledGauge(
+                        "floodfills_by_reply_state",
+                        "Floodfills by the result of this router's queries of the last 10 minutes.",
+                        "state",
+                        List.of(ReplyState.values()),
+                        state -> replyCounts.getOrDefault(state, 0L)),
+                createLabeledGauge(
+                        "floodfills_by_version",
+                        "Floodfills by the highest protocol version that they speak.",
+                        "version",
+                        versionCounts.keySet(),
+                        version -> versionCounts.getOrDefault(version, 0L)),
+                createGauge(
+                        "active_protocol_version",
+                        "The protocol version that the network uses.",
+                        protocol.activeVersion()),
+                createGauge(
+                        "later_release_floodfills",
+                        "Floodfills that speak a higher protocol version than this release.",
+                        (double) versionCounts.entrySet().stream()
+                                .filter(entry -> entry.getKey()
+                                        > protocol.supportedVersions().max())
+                                .mapToLong(Map.Entry::getValue)
+                                .sum()),
+                createGauge(
+                        "largest_key_space_cluster",
+                        "Floodfills and candidates in the largest group that is closer together than chance explains, or 0.",
+                        table.findClusters().stream()
+                                .mapToInt(KeySpaceClusters.Cluster::memberCount)
+                                .reduce(0, Math::max)),
+                createGauge("largest_address_prefix", "The most floodfills in one IPv4 /16 or IPv6 /32.", (double)
+                        table.countLargestPrefix()));
+    }
+
+    private static <T> MetricSnapshot createLabeledGauge(
+            String name, String help, String labelName, Collection<T> labelValues, ToLongFunction<T> valueFunction) {
         GaugeSnapshot.Builder gauge =
-                GaugeSnapshot.builder().name(PREFIX + "role").help("1 for the router's current role.");
-        for (NodeStatus.Role role : NodeStatus.Role.values()) {
+                GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        for (T labelValue : labelValues) {
             gauge.dataPoint(GaugeDataPointSnapshot.builder()
-                    .labels(Labels.of("role", OperationMetrics.formatLabel(role)))
-                    .value(role == currentRole ? 1 : 0)
+                    .labels(Labels.of(labelName, labelValue.toString().toLowerCase(Locale.ROOT)))
+                    .value((double) valueFunction.applyAsLong(labelValue))
                     .build());
         }
         return gauge.build();

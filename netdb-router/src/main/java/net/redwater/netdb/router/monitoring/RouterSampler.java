@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
-import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.router.monitoring.RouterSnapshot.CounterValue;
 import net.redwater.netdb.router.runtime.TrafficCounts;
@@ -16,7 +15,8 @@ public final class RouterSampler {
     private static final String RECEIVED_BYTES = "udp_received_bytes";
 
     private final Environment environment;
-    private final Supplier<NodeStatus> statusSource;
+    private final Supplier<TableSnapshot> tableSource;
+    private final long bandwidthBytesPerSecond;
     private final Supplier<TrafficCounts> trafficSource;
     private final Supplier<RouterSnapshot.ServiceCounts> serviceSource;
     private final OperationMetrics operations;
@@ -35,13 +35,15 @@ public final class RouterSampler {
 
     public RouterSampler(
             Environment environment,
-            Supplier<NodeStatus> statusSource,
+            Supplier<TableSnapshot> tableSource,
+            long bandwidthBytesPerSecond,
             Supplier<TrafficCounts> trafficSource,
             Supplier<RouterSnapshot.ServiceCounts> serviceSource,
             OperationMetrics operations) {
         this.serviceSource = serviceSource;
         this.environment = environment;
-        this.statusSource = statusSource;
+        this.tableSource = tableSource;
+        this.bandwidthBytesPerSecond = bandwidthBytesPerSecond;
         this.trafficSource = trafficSource;
         this.operations = operations;
         baseline = takeSample();
@@ -65,7 +67,8 @@ public final class RouterSampler {
                 (sample.lookupCount() - baseline.lookupCount()) / elapsedSeconds,
                 rate.applyAsDouble("floodfill_answers"),
                 rate.applyAsDouble("floodfill_busy_replies"));
-        return new RouterSnapshot(statusSource.get(), sample.counters(), load, serviceSource.get());
+        return new RouterSnapshot(
+                tableSource.get(), sample.counters(), load, serviceSource.get(), bandwidthBytesPerSecond);
     }
 
     private Sample takeSample() {

@@ -4,7 +4,16 @@ import java.util.List;
 import net.redwater.netdb.core.node.NodeStatus;
 
 /** A copy of a router's state, taken on its loop so that another thread can format it. */
-public record RouterSnapshot(NodeStatus status, List<CounterValue> counters, Load load, ServiceCounts services) {
+public record RouterSnapshot(
+        TableSnapshot table,
+        List<CounterValue> counters,
+        Load load,
+        ServiceCounts services,
+        long bandwidthBytesPerSecond) {
+    NodeStatus getStatus() {
+        return table.status();
+    }
+
     /** How many services the router publishes, and may. */
     public record ServiceCounts(int count, int maxCount) {}
 

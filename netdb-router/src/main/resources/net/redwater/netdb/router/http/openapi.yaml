@@ -142,6 +142,39 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/floodfills:
+    get:
+      operationId: listFloodfills
+      summary: List the local floodfill table, without traffic.
+      responses:
+        "200":
+          description: The established floodfills, by position.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [floodfills]
+                properties:
+                  floodfills:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, udp, opted_in_at, senior, reply_state, clustered, min_version, max_version]
+                      properties:
+                        key: { $ref: "#/components/schemas/RouterKey" }
+                        udp: { type: string }
+                        opted_in_at: { type: string, format: date-time }
+                        senior: { type: boolean }
+                        reply_state:
+                          description: The result of this router's own queries in the last 10 minutes.
+                          enum: [answering, silent, unknown]
+                        clustered:
+                          description: It is closer to others in the key space than chance explains.
+                          type: boolean
+                        min_version: { type: integer }
+                        max_version: { type: integer }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
   /v1/replicas/{target}:
     get:
       operationId: listReplicas

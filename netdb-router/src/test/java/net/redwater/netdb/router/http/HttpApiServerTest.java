@@ -63,6 +63,19 @@ final class HttpApiServerTest {
     }
 
     @Test
+    void floodfillListHasEveryFounder() throws Exception {
+        JsonNode floodfills = api.callOperation("listFloodfills", 200).get("floodfills");
+
+        assertThat(floodfills
+                        .valueStream()
+                        .map(floodfill -> floodfill.get("key").asText() + "@"
+                                + floodfill.get("udp").asText()))
+                .containsExactlyInAnyOrderElementsOf(network.getDefinition().seeds().stream()
+                        .map(Object::toString)
+                        .toList());
+    }
+
+    @Test
     void lookupReturnsPublishedRecord() throws Exception {
         assertThat(api.callOperation("lookupRecord", address, 404).get("status").asText())
                 .isEqualTo("NOT_FOUND");

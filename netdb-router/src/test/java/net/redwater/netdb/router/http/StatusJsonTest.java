@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.router.LoopbackNetwork;
@@ -14,6 +15,7 @@ import net.redwater.netdb.router.monitoring.Load;
 import net.redwater.netdb.router.monitoring.Monitor;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
 import net.redwater.netdb.router.monitoring.RouterSnapshot;
+import net.redwater.netdb.router.monitoring.TableSnapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,8 +31,12 @@ final class StatusJsonTest {
             Load load = router.getMonitor().getLoad().join();
             Monitor monitor = new Monitor(
                     new OperationMetrics(),
-                    () -> CompletableFuture.completedFuture(
-                            new RouterSnapshot(status, List.of(), load, new RouterSnapshot.ServiceCounts(0, 1))));
+                    () -> CompletableFuture.completedFuture(new RouterSnapshot(
+                            new TableSnapshot(status, position -> null, Map.of()),
+                            List.of(),
+                            load,
+                            new RouterSnapshot.ServiceCounts(0, 1),
+                            1)));
 
             assertThat(List.of(
                             StatusJson.encodeHealth(status, true).toString(),

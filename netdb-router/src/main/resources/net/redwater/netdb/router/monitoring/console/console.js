@@ -1,4 +1,5 @@
-import { createElement } from './dom.js';
+import { startApiPanel } from './api-panel.js';
+import { createElement, formatNumber, getElement, setText, updateChildren } from './dom.js';
 import { drawKeySpace, listClusters } from './key-space.js';
 import { drawLineChart, HISTORY_SECONDS } from './line-chart.js';
 import { computeLatencyMillis, computeRate } from './statistics.js';
@@ -6,12 +7,16 @@ import { computeLatencyMillis, computeRate } from './statistics.js';
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 5000;
 const LATENCY_WINDOW_POLL_COUNT = 10;
-const HEALTH_LABELS = { healthy: 'Healthy', unhealthy: 'Unhealthy', unreachable: 'Router unreachable' };
+const MAX_SILENT_SHARE = 0.15;
+const HEALTH_LABELS = {
+  healthy: 'Healthy',
+  degraded: 'Healthy, but floodfills are silent',
+  unhealthy: 'Unhealthy',
+  unreachable: 'Router unreachable',
+};
 
 /** The router's recent states, oldest first. */
 let states = [];
-
-const getElement = (id) => document.getElementById(id);
 
 function appendState(state) {
   const last = states.at(-1) ?? state;
@@ -21,15 +26,25 @@ function appendState(state) {
   states = restarted ? [state] : [...states.filter(isRecent), state];
 }
 
-/** Leaves unchanged text alone, so that a selection survives and screen readers do not repeat it. */
-function setText(id, text) {
-  if (getElement(id).textContent !== text) getElement(id).textContent = text;
-}
-
-function showHealth(health, problems) {
+/** The router lists causes before their consequences. */
+function showHealth(health, [firstProblem, ...otherProblems]) {
   document.body.dataset.health = health;
   setText('health', HEALTH_LABELS[health]);
-  getElement('problems').replaceChildren(...problems.map((problem) => createElement('li', {}, problem)));
+  setText('first-problem', firstProblem ?? '');
+  getElement('problem-details').hidden = otherProblems.length === 0;
+  setText('problem-count', `Further problems, which may follow from it: ${otherProblems.length}`);
+  updateChildren(getElement('problems'), ...otherProblems.map((problem) => createElement('li', {}, problem)));
+}
+
+function getHealth({ problems, answering_count: answeringCount, silent_count: silentCount }) {
+  if (problems.length > 0) return 'unhealthy';
+  return silentCount > MAX_SILENT_SHARE * (answeringCount + silentCount) ? 'degraded' : 'healthy';
+}
+
+function describeUplink(state) {
+  const rate = computeRate(states.at(-2) ?? state, state, 'udp_sent_bytes');
+  const limit = state.bandwidth_bytes_per_second;
+  return `Sending ${formatNumber((100 * rate) / limit)}% of the limit of ${(limit / 1000).toLocaleString('en')} KB/s.`;
 }
 
 function showFigures(state) {
@@ -47,6 +62,8 @@ function showFigures(state) {
     'tunnel-failure-count': counters.tunnel_failures ?? 0,
     'tunnel-builds': `${counters.tunnel_builds_completed ?? 0} of ${counters.tunnel_builds_started ?? 0} builds succeeded.`,
     'floodfill-count': state.floodfill_count,
+    'answering-count': `${state.answering_count} of ${state.answering_count + state.silent_count} asked`,
+    uplink: describeUplink(state),
     'candidate-count': state.candidate_count,
     'relay-count': state.relay_count,
     'clock-offset': `The local clock differs from theirs by ${state.clock_offset_ms} ms.`,
@@ -97,7 +114,7 @@ async function fetchState() {
 
 function showState(state) {
   appendState(state);
-  showHealth(state.problems.length === 0 ? 'healthy' : 'unhealthy', state.problems);
+  showHealth(getHealth(state), state.problems);
   showFigures(state);
   drawCharts();
   drawKeySpace(getElement('key-space'), state.key_space);
@@ -110,4 +127,5 @@ function pollRouter() {
     .finally(() => setTimeout(pollRouter, POLL_INTERVAL_MILLIS));
 }
 
+startApiPanel();
 pollRouter();

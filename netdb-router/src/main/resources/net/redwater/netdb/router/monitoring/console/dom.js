@@ -17,6 +17,22 @@ export function createSvgElement(tagName, attributes, ...children) {
   return populateElement(document.createElementNS(SVG_NAMESPACE, tagName), attributes, children);
 }
 
+export function getElement(id) {
+  return document.getElementById(id);
+}
+
+/** Leaves unchanged or selected content alone, so that it can be copied, and screen readers do not repeat it. */
+export function updateChildren(container, ...children) {
+  const selection = document.getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(container, true);
+  const replacement = populateElement(container.cloneNode(), {}, children);
+  if (!isSelected && !replacement.isEqualNode(container)) container.replaceChildren(...replacement.childNodes);
+}
+
+export function setText(id, text) {
+  if (getElement(id).textContent !== text) getElement(id).textContent = text;
+}
+
 export function formatNumber(value) {
   return Number.isFinite(value) ? NUMBER_FORMAT.format(value) : '–';
 }

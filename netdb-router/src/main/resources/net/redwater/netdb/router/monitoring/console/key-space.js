@@ -1,4 +1,4 @@
-import { createElement, createSvgElement } from './dom.js';
+import { createElement, createSvgElement, updateChildren } from './dom.js';
 import { createPlot } from './plot.js';
 
 const LAYERS = [
@@ -44,5 +44,5 @@ function describeCluster(cluster) {
 export function listClusters(container, clusters) {
   const items = clusters.map((cluster) => createElement('li', { class: 'error' }, describeCluster(cluster)));
   if (items.length === 0) items.push(createElement('li', {}, 'No routers are closer together than chance explains.'));
-  container.replaceChildren(...items);
+  updateChildren(container, ...items);
 }

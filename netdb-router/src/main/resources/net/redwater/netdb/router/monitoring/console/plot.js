@@ -1,4 +1,4 @@
-import { createElement, createSvgElement, formatNumber } from './dom.js';
+import { createElement, createSvgElement, formatNumber, updateChildren } from './dom.js';
 
 const HEIGHT = 170;
 const MARGIN = { top: 12, right: 14, bottom: 22, left: 40 };
@@ -35,6 +35,8 @@ export function createPlot(container, { legend, maxValue, xLabels }) {
   const items = legend.map(({ label, color }) =>
     createElement('li', { class: color }, createElement('span', {}, label)),
   );
-  container.replaceChildren(createElement('ul', { class: 'legend' }, ...items), svg);
+  if (!container.firstChild) container.append(createElement('ul', { class: 'legend' }), createSvgElement('svg', {}));
+  updateChildren(container.firstChild, ...items);
+  container.lastChild.replaceWith(svg);
   return { svg, toX, toY };
 }
