@@ -84,8 +84,8 @@ groups:
         annotations:
           summary: Floodfills or candidates surround one position, as Sybils do; see docs/monitoring.md.
       - alert: NetdbAddressPrefixCluster
-        expr: netdb_largest_address_prefix > clamp_min(0.1 * netdb_known_floodfills, 8)
+        expr: netdb_largest_address_prefix >= clamp_min(0.04 * netdb_known_floodfills, 16)
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: One address prefix has over a tenth of the floodfills; see docs/monitoring.md.
+          summary: One address prefix has 4% of the floodfills, and at least 16; see docs/monitoring.md.

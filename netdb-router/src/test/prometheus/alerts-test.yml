@@ -34,8 +34,8 @@ tests:
       - { series: 'netdb_later_release_floodfills{instance="b"}', values: 40x80 }
       - { series: 'netdb_largest_key_space_cluster{instance="a"}', values: 5x80 }
       - { series: 'netdb_largest_key_space_cluster{instance="b"}', values: 3x80 }
-      - { series: 'netdb_largest_address_prefix{instance="a"}', values: 11x80 }
-      - { series: 'netdb_largest_address_prefix{instance="b"}', values: 10x80 }
+      - { series: 'netdb_largest_address_prefix{instance="a"}', values: 16x80 }
+      - { series: 'netdb_largest_address_prefix{instance="b"}', values: 15x80 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing", alertname!="NetdbReleaseOutdated"})
         eval_time: 40m

@@ -17,7 +17,8 @@ async function callApi(path) {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
-  if (response.status === 401) throw new Error('The token is wrong. It is in the file api.token of the data directory.');
+  if (response.status === 401)
+    throw new Error('The token is wrong. It is in the file api.token of the data directory.');
   return response.json();
 }
 
