@@ -50,6 +50,7 @@ final class Parsers {
                     "core.membership.roster.Roster#decodeMembers",
                     "core.membership.roster.RosterDelta#decode",
                     "core.membership.roster.RosterSketch#read",
+                    "core.membership.poll.DeltaReply#decode",
                     "core.membership.admission.Enrollment$StoredEntry#decode",
                     "core.membership.admission.FormerMembers$FormerMember#read",
                     "core.tunnel.FirstHop#read",

@@ -112,11 +112,9 @@ final class Placement {
                 .toList();
         return membership.areActivationsKnownToAll()
                 && nextTable.equals(membership.getTable())
-                && previousTable.getFloodfills().stream()
-                        .allMatch(member -> nextTable.contains(member.contact().routerKey()))
-                && nextTable.getFloodfills().stream()
+                && previousTable.findMissingIn(nextTable).isEmpty()
+                && nextTable.findMissingIn(previousTable).stream()
                         .map(member -> member.contact().routerKey())
-                        .filter(key -> !previousTable.contains(key))
                         .noneMatch(key -> earlierTables.stream().anyMatch(table -> table.contains(key)));
     }
 

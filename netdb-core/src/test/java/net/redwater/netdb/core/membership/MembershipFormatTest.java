@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ import net.redwater.netdb.core.membership.probe.ProbeReply;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.state.GrowthMemory;
@@ -84,7 +87,34 @@ class MembershipFormatTest {
         RosterDelta delta =
                 RosterDelta.decode(RosterDelta.compute(source, target).encode());
 
-        assertThat(delta.applyTo(source, UnaryOperator.identity())).isEqualTo(target.getMembers());
+        Roster result = source.applyDelta(CRYPTO, delta, UnaryOperator.identity());
+        assertThat(result.getMembers()).isEqualTo(target.getMembers());
+        assertThat(result.getManifest()).isEqualTo(target.getManifest());
+    }
+
+    @Property(seed = "12", tries = 100)
+    void rosterAfterAFewChangesEqualsOneThatIsBuiltFromItsMembers(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Set<Integer> values = new HashSet<>(random.ints(600, 0, 2000).boxed().toList());
+        MembershipCache cache = new MembershipCache();
+        Roster roster = createRoster(values.stream().sorted().toList());
+        for (int step = 0; step < 10; step++) {
+            random.ints(random.nextInt(6), 0, 2000)
+                    .filter(value -> !values.remove(value))
+                    .forEach(values::add);
+            Roster expected = createRoster(values.stream().sorted().toList());
+            roster = cache.applyDelta(CRYPTO, roster, RosterDelta.compute(roster, expected));
+
+            assertThat(roster.getManifest()).isEqualTo(expected.getManifest());
+            assertThat(roster.getSketch().findDelta(CRYPTO, expected).changes()).isEmpty();
+            int wallMillis = random.nextInt(2000);
+            assertThat(cache.getTable(CRYPTO, roster, roster.getStage(wallMillis))
+                            .getFloodfills())
+                    .isEqualTo(expected.getMembers().stream()
+                            .filter(member -> member.activationMillis() <= wallMillis)
+                            .map(Member::floodfill)
+                            .toList());
+        }
     }
 
     @Property(seed = "3", tries = 100)

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -31,7 +32,7 @@ class RosterSketchTest {
         List<Floodfill> changed = new ArrayList<>(floodfills.subList(countPerKind, 1000 + countPerKind));
         changed.subList(0, countPerKind).replaceAll(floodfill -> new Floodfill(floodfill.contact(), -1));
         Roster target = createRoster(changed);
-        byte[] encoding = source.getSketch(crypto).write(new ByteWriter()).toByteArray();
+        byte[] encoding = source.getSketch().write(new ByteWriter()).toByteArray();
 
         RosterDelta delta = RosterSketch.read(new ByteReader(encoding)).findDelta(crypto, target);
 
@@ -41,7 +42,7 @@ class RosterSketchTest {
 
     @Test
     void tooManyDifferencesGiveNoDelta() {
-        RosterSketch sketch = createRoster(floodfills.subList(100, 2000)).getSketch(crypto);
+        RosterSketch sketch = createRoster(floodfills.subList(100, 2000)).getSketch();
 
         assertThat(sketch.findDelta(crypto, createRoster(floodfills))).isNull();
     }
@@ -61,6 +62,28 @@ class RosterSketchTest {
 
         assertThat(router.getFloodfills()).isEqualTo(cluster.getRouter(0).getFloodfills());
         assertThat(!pageRequests.isEmpty()).isEqualTo(pagesExpected);
+    }
+
+    /** The router's roster is 20 entries away from a version of the seeds, whose 300 later changes take several parts. */
+    @Test
+    void routerWhoseRosterIsNearAnEarlierVersionDownloadsNoPage() {
+        List<IncomingRequest> pageRequests = new ArrayList<>();
+        FloodfillTable initialTable = FloodfillTable.of(floodfills.subList(0, 1700));
+        for (MembershipRouter seed : cluster.getRouters(0, 3)) {
+            seed.start(membership -> membership.importTable(initialTable, true));
+            seed.getMembership().importFloodfills(floodfills.subList(1700, 2000), 0);
+            seed.observeRequests(pageRequests::add, MembershipMessage.GET_PAGE);
+        }
+        FloodfillTable share = FloodfillTable.of(floodfills.subList(20, 1700));
+
+        MembershipRouter router = cluster.addRouter().start(membership -> membership.importTable(share, false));
+        cluster.waitUntil(router.getMembership()::isReady, 3000);
+
+        assertThat(router.getFloodfills())
+                .isEqualTo(floodfills.stream()
+                        .sorted(Comparator.comparing(Floodfill::getPosition, Long::compareUnsigned))
+                        .toList());
+        assertThat(pageRequests).isEmpty();
     }
 
     private Roster createRoster(List<Floodfill> members) {

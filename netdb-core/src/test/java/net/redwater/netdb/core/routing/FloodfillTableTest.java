@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -87,6 +88,41 @@ class FloodfillTableTest {
             assertThat(otherRange.merge(range).covers(range)
                             && range.merge(otherRange).covers(otherRange))
                     .isTrue();
+        }
+    }
+
+    @Property(seed = "4", tries = 50)
+    void changedTableEqualsOneThatIsBuiltFromItsMembers(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Floodfill> pool = createTable(random, 400).getFloodfills().stream()
+                .map(floodfill -> new Floodfill(floodfill.contact(), random.nextInt(50)))
+                .toList();
+        FloodfillTable table = FloodfillTable.EMPTY;
+        for (int step = 0; step < 20; step++) {
+            FloodfillTable previous = table;
+            List<Floodfill> removed = RandomSelection.selectElements(
+                    random, table.getFloodfills(), random.nextInt(1 << random.nextInt(9)));
+            List<Floodfill> added = RandomSelection.selectElements(
+                    random,
+                    pool,
+                    random.nextInt(1 << random.nextInt(9)),
+                    floodfill -> previous.findFloodfill(floodfill.getPosition()) == null);
+            table = table.applyChanges(removed, added);
+
+            assertThat(previous.findMissingIn(table)).containsExactlyInAnyOrderElementsOf(removed);
+            assertThat(table.findMissingIn(previous)).containsExactlyInAnyOrderElementsOf(added);
+            FloodfillTable expected = FloodfillTable.of(List.copyOf(table.getFloodfills()));
+            int cutoffMillis = random.nextInt(50);
+            assertThat(table.getOldestMembers(cutoffMillis, 0).getFloodfills())
+                    .isEqualTo(table.getFloodfills().stream()
+                            .filter(floodfill -> floodfill.optInTimeMillis() <= cutoffMillis)
+                            .toList());
+            for (Floodfill floodfill : pool) {
+                long position = floodfill.getPosition();
+                assertThat(table.isSenior(position)).isEqualTo(expected.isSenior(position));
+                assertThat(table.hasEndpoint(floodfill.contact().endpoint()))
+                        .isEqualTo(table.findFloodfill(position) != null);
+            }
         }
     }
 

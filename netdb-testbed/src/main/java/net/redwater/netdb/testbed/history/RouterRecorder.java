@@ -127,9 +127,8 @@ public final class RouterRecorder implements NodeObserver {
         membership.addListener(() -> {
             FloodfillTable table = membership.getTable();
             if (!table.equals(observedTable) && membership.getState() == FloodfillState.ESTABLISHED) {
-                long[] positions = observedTable.getFloodfills().stream()
+                long[] positions = observedTable.findMissingIn(table).stream()
                         .mapToLong(Floodfill::getPosition)
-                        .filter(position -> table.findFloodfill(position) == null)
                         .toArray();
                 removalLog.addRemovals(routerIndex, clockMicros.getAsLong(), positions);
                 observedTable = table;

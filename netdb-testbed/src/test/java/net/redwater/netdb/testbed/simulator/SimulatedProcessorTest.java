@@ -67,8 +67,7 @@ class SimulatedProcessorTest {
         for (int count = 0; count < SimulatedProcessor.HASHES_PER_KEY_AGREEMENT; count++) {
             MembershipCache cache = new MembershipCache();
             Roster roster = cache.getTrustedRoster(crypto, List.of(new Floodfill(contact, 0)));
-            cache.getTable(crypto, roster, 0);
-            roster.getSketch(crypto);
+            cache.getTable(crypto, roster, 1);
         }
         assertThat(processor.sendDatagram()).isEqualTo(10);
     }

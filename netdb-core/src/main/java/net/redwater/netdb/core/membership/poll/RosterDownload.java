@@ -6,6 +6,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.roster.Digest;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
+import net.redwater.netdb.core.membership.roster.RosterSketch;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.overload.Priority;
@@ -14,13 +15,10 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the roster with a given digest: as a delta if it is similar to the local one, or else its manifest and the pages
+ * Fetches the roster with a given digest: as a delta if a known roster is similar to one of the voter's versions, or else its manifest and the pages
  * that no known roster has. Everything is checked against the digest.
  */
 final class RosterDownload {
-
-    /** Rosters whose page counts differ by more have too many differences for a sketch. */
-    private static final int MAX_PAGE_COUNT_DIFFERENCE = 3;
 
     private final MembershipContext context;
     private final Roster base;
@@ -42,8 +40,9 @@ final class RosterDownload {
     }
 
     void start() {
-        if (Math.abs(ballot.pageCount() - base.getPageCount()) <= MAX_PAGE_COUNT_DIFFERENCE) {
-            fetchDelta();
+        // A roster of twice the size has no version in common with the local one.
+        if (ballot.pageCount() <= 2 * base.getPageCount()) {
+            fetchDelta(base, new ByteWriter());
         } else {
             fetchManifest(0, new ByteWriter());
         }
@@ -55,23 +54,50 @@ final class RosterDownload {
         pages.cancel();
     }
 
-    private void fetchDelta() {
+    /** Appends the remaining parts of the delta from {@code source}. */
+    private void fetchDelta(Roster source, ByteWriter delta) {
+        int partIndex = delta.getLength() / DeltaReply.MAX_PART_BYTES;
         ByteWriter payload = MembershipMessage.GET_DELTA
                 .createWriter()
                 .writeLong(ballot.rosterDigest().high());
-        base.getSketch(context.getCrypto()).write(payload);
+        source.getSketch().write(payload).writeU8(partIndex);
         context.fetchAttachment(List.of(ballot.voters().get(0)), payload.toByteArray(), Priority.UPKEEP, bytes -> {
             if (cancelled) {
                 return;
             }
-            Roster roster = context.decodeOrNull(
-                    () -> context.cache().applyDelta(context.getCrypto(), base, RosterDelta.decode(bytes)));
-            if (roster != null && roster.getDigest().equals(ballot.rosterDigest())) {
-                callback.accept(roster);
+            DeltaReply reply = bytes.length == 0 ? null : context.decodeOrNull(() -> DeltaReply.decode(bytes));
+            if (reply instanceof DeltaReply.Part part) {
+                delta.writeBytes(part.bytes());
+                if (partIndex + 1 < part.partCount() && part.bytes().length == DeltaReply.MAX_PART_BYTES) {
+                    fetchDelta(source, delta);
+                } else {
+                    applyDelta(source, delta.toByteArray());
+                }
+            } else if (reply instanceof DeltaReply.Mismatch mismatch && source.equals(base)) {
+                fetchDeltaFromSimilarRoster(mismatch.targetSketch());
             } else {
                 fetchManifest(0, new ByteWriter());
             }
         });
+    }
+
+    /** A voter that is behind has no version near the local roster, but an earlier local version may be near its own. */
+    private void fetchDeltaFromSimilarRoster(RosterSketch targetSketch) {
+        knownRosters.stream()
+                .filter(roster -> !roster.equals(base) && targetSketch.findDelta(context.getCrypto(), roster) != null)
+                .findFirst()
+                .ifPresentOrElse(
+                        roster -> fetchDelta(roster, new ByteWriter()), () -> fetchManifest(0, new ByteWriter()));
+    }
+
+    private void applyDelta(Roster source, byte[] delta) {
+        Roster roster = context.decodeOrNull(
+                () -> context.cache().applyDelta(context.getCrypto(), source, RosterDelta.decode(delta)));
+        if (roster != null && roster.getDigest().equals(ballot.rosterDigest())) {
+            callback.accept(roster);
+        } else {
+            fetchManifest(0, new ByteWriter());
+        }
     }
 
     /** Appends the remaining parts of the manifest from one voter, and starts over with the next voter on failure. */

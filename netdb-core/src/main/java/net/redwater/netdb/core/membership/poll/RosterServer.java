@@ -112,9 +112,18 @@ public final class RosterServer {
     public void handleDeltaRequest(IncomingRequest request, ByteReader reader) {
         Roster version = findVersion(reader.readLong());
         RosterSketch sketch = RosterSketch.read(reader);
+        int partIndex = reader.readBoundedU8("part index", DeltaReply.MAX_PART_COUNT - 1);
         reader.requireEnd();
-        RosterDelta delta = version == null ? null : sketch.findDelta(context.getCrypto(), version);
-        replyWithAttachment(request, delta == null ? null : encodeDelta(delta));
+        if (version == null) {
+            request.refuse(MembershipMessage.EMPTY_PAYLOAD);
+            return;
+        }
+        RosterDelta delta = sketch.findDelta(context.getCrypto(), version, local.getVersions());
+        DeltaReply.Part part = delta == null ? null : DeltaReply.Part.create(delta, partIndex);
+        DeltaReply reply = part == null || part.partCount() > DeltaReply.MAX_PART_COUNT
+                ? new DeltaReply.Mismatch(version.getSketch())
+                : part;
+        replyWithAttachment(request, reply.encode());
     }
 
     public void handleManifestRequest(IncomingRequest request, ByteReader reader) {

@@ -349,10 +349,7 @@ public final class ClockVerifier {
 
     /** Draws from the roster, because the table depends on the clock. */
     private PeerSample drawPeers(int peerCount) {
-        return PeerSample.draw(
-                context,
-                local.getRoster().getMembers().stream().map(Member::getContact).toList(),
-                peerCount);
+        return PeerSample.draw(context, local.getRoster().getMembers(), Member::getContact, peerCount);
     }
 
     private long getRetentionMillis() {

@@ -1,11 +1,15 @@
 package net.redwater.netdb.core.membership.roster;
 
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import net.redwater.netdb.core.collection.SortedIndex;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
-import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,13 @@ public final class MembershipCache {
     private final WeakValueCache<DigestPair, Roster> deltaResults = new WeakValueCache<>();
     private final WeakValueCache<DigestPair, RosterDelta> deltas = new WeakValueCache<>();
     private final WeakValueCache<RosterStage, FloodfillTable> tablesByStage = new WeakValueCache<>();
-    private final WeakValueCache<Digest, FloodfillTable> tablesByContent = new WeakValueCache<>();
+    private final WeakValueCache<Long, FloodfillTable> tablesByChecksum = new WeakValueCache<>();
+
+    /** The next table is derived from this one. That determines only its cost. */
+    private volatile @Nullable DerivedTable latestTable;
+
+    /** The members of {@code roster} that are activated before {@code endMillis}, and the sum of their checksums. */
+    private record DerivedTable(Roster roster, long endMillis, FloodfillTable table, long checksum) {}
 
     private record DigestPair(Digest first, Digest second) {}
 
@@ -48,7 +58,6 @@ public final class MembershipCache {
                 () -> internRoster(
                         crypto,
                         floodfills.stream()
-                                .sorted(Comparator.comparing(Floodfill::getPosition, Long::compareUnsigned))
                                 .map(floodfill -> internMember(new Member(floodfill, 0)))
                                 .toList()));
     }
@@ -65,7 +74,7 @@ public final class MembershipCache {
         }
         return deltaResults.getOrCreate(
                 new DigestPair(base.getDigest(), Digest.compute(crypto, delta.encode())),
-                () -> internRoster(crypto, delta.applyTo(base, this::internMember)));
+                () -> internRoster(base.applyDelta(crypto, delta, this::internMember)));
     }
 
     public RosterDelta getDelta(Roster source, Roster target) {
@@ -76,23 +85,63 @@ public final class MembershipCache {
                 new DigestPair(source.getDigest(), target.getDigest()), () -> RosterDelta.compute(source, target));
     }
 
-    /** Returns the members of {@code roster} that are established in {@code stage}. */
+    /** Returns the members of {@code roster} that are established in {@code stage}. Equal tables are one instance. */
     public FloodfillTable getTable(CryptoSuite crypto, Roster roster, int stage) {
         return tablesByStage.getOrCreate(new RosterStage(roster.getDigest(), stage), () -> {
-            long endMillis = roster.getStageEndMillis(stage);
-            List<Member> established = roster.getMembers().stream()
-                    .filter(member -> member.activationMillis() < endMillis)
-                    .toList();
-            return tablesByContent.getOrCreate(
-                    // An upgrade changes no table.
-                    Digest.compute(
-                            crypto,
-                            Roster.encodeMembers(established.stream()
-                                    .map(member -> member.withExtensions(Extensions.NONE))
-                                    .toList())),
-                    () -> FloodfillTable.of(
-                            established.stream().map(Member::floodfill).toList()));
+            DerivedTable base = latestTable;
+            DerivedTable derived = deriveTable(
+                    base == null ? new DerivedTable(new Roster(crypto, List.of()), 0, FloodfillTable.EMPTY, 0) : base,
+                    roster,
+                    roster.getStageEndMillis(stage));
+            latestTable = derived;
+            return derived.table();
         });
+    }
+
+    private DerivedTable deriveTable(DerivedTable base, Roster roster, long endMillis) {
+        Set<Long> positions = new HashSet<>();
+        getDelta(base.roster(), roster).changes().forEach(change -> positions.add(change.position()));
+        SortedIndex<Member> byActivation = roster.getMembersByActivation();
+        byActivation
+                .subList(
+                        byActivation.countKeysBelow(Math.min(base.endMillis(), endMillis)),
+                        byActivation.countKeysBelow(Math.max(base.endMillis(), endMillis)))
+                .forEach(member -> positions.add(member.getPosition()));
+        List<Floodfill> removed = new ArrayList<>();
+        List<Floodfill> added = new ArrayList<>();
+        long checksum = base.checksum();
+        for (long position : positions) {
+            Member previous = base.roster().findMember(position);
+            if (previous != null && previous.activationMillis() < base.endMillis()) {
+                removed.add(previous.floodfill());
+                checksum -= computeChecksum(previous);
+            }
+            Member next = roster.findMember(position);
+            if (next != null && next.activationMillis() < endMillis) {
+                added.add(next.floodfill());
+                checksum += computeChecksum(next);
+            }
+        }
+        FloodfillTable table = base.table().applyChanges(removed, added);
+        FloodfillTable shared = tablesByChecksum.getOrCreate(checksum, () -> table);
+        // Entries can be crafted to give two tables one checksum.
+        return new DerivedTable(roster, endMillis, shared.hasSameMembers(table) ? shared : table, checksum);
+    }
+
+    /** Omits the extensions, because an upgrade changes no table. */
+    private static long computeChecksum(Member member) {
+        long checksum = member.getPosition();
+        for (long field : new long[] {
+            member.getOptInMillis(),
+            member.activationMillis(),
+            member.getContact().endpoint().addressHigh(),
+            member.getContact().endpoint().addressLow(),
+            member.getContact().endpoint().port(),
+            Arrays.hashCode(member.getContact().encryptionKey())
+        }) {
+            checksum = new SplittableRandom(checksum ^ field).nextLong();
+        }
+        return checksum;
     }
 
     public Announcement internAnnouncement(CryptoSuite crypto, Announcement announcement) {
@@ -105,7 +154,10 @@ public final class MembershipCache {
     }
 
     private Roster internRoster(CryptoSuite crypto, List<Member> sortedMembers) {
-        Roster roster = new Roster(crypto, sortedMembers);
+        return internRoster(new Roster(crypto, sortedMembers));
+    }
+
+    private Roster internRoster(Roster roster) {
         return rosters.getOrCreate(roster.getDigest(), () -> roster);
     }
 }

@@ -1,17 +1,20 @@
 package net.redwater.netdb.core.membership.roster;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.collection.SortedIndex;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.core.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,42 +33,60 @@ public final class Roster {
     /** Guarantees at most {@link #MAX_PAGE_COUNT} pages. */
     public static final int MAX_MEMBER_COUNT = MAX_PAGE_COUNT * MIN_PAGE_MEMBERS;
 
-    private final List<Member> members;
-    private final Map<Digest, List<Member>> pages = new LinkedHashMap<>();
-    private final byte[] manifest;
-    private final Digest digest;
-    private final long[] activationTimes;
-    private final VersionSupport versionSupport;
-    private volatile byte @Nullable [] encoding;
-    private volatile @Nullable RosterSketch sketch;
+    private static final SortedIndex<Member> NO_MEMBERS = SortedIndex.createEmpty(Roster::getKey, member -> 0);
+    private static final SortedIndex<Member> NO_ACTIVATIONS =
+            SortedIndex.createEmpty(Member::activationMillis, Roster::getKey);
 
-    /** {@code sortedMembers} must be in strictly increasing order of unsigned position. */
-    public Roster(CryptoSuite crypto, List<Member> sortedMembers) {
-        members = List.copyOf(sortedMembers);
-        assert IntStream.range(1, members.size())
-                        .allMatch(index -> Long.compareUnsigned(
-                                        members.get(index - 1).getPosition(),
-                                        members.get(index).getPosition())
-                                < 0)
-                : "the members' positions must increase";
-        ByteWriter manifestWriter = new ByteWriter();
-        int startIndex = 0;
-        while (startIndex < members.size()) {
-            List<Member> page = members.subList(startIndex, findPageEnd(startIndex));
-            Digest pageDigest = Digest.compute(crypto, encodeMembers(page));
-            pages.put(pageDigest, page);
-            pageDigest.write(manifestWriter);
-            startIndex += page.size();
-        }
-        manifest = manifestWriter.toByteArray();
-        digest = Digest.compute(crypto, manifest);
-        activationTimes = members.stream()
-                .mapToLong(Member::activationMillis)
-                .distinct()
+    private record Page(long firstKey, int size, Digest digest) {}
+
+    private final SortedIndex<Member> members;
+    private final SortedIndex<Member> membersByActivation;
+    private final List<Page> pages;
+    private final Digest digest;
+    private final RosterSketch sketch;
+    private final Map<VersionRange, Integer> countsByVersionRange;
+    private final VersionSupport versionSupport;
+
+    /** Weak, because a floodfill keeps many versions and stores only the latest. */
+    private volatile WeakReference<byte[]> encoding = new WeakReference<>(null);
+
+    /** {@code members} must have distinct positions. */
+    public Roster(CryptoSuite crypto, List<Member> members) {
+        this(crypto, null, List.of(), members);
+    }
+
+    /** Creates {@code base} without its members {@code removed} and with {@code added}, in time proportional to these. */
+    private Roster(CryptoSuite crypto, @Nullable Roster base, List<Member> removed, List<Member> added) {
+        members = (base == null ? NO_MEMBERS : base.members).applyChanges(removed, added);
+        membersByActivation = (base == null ? NO_ACTIVATIONS : base.membersByActivation).applyChanges(removed, added);
+        sketch = (base == null ? RosterSketch.EMPTY : base.sketch).toggleMembers(crypto, removed, added);
+        countsByVersionRange = new HashMap<>(base == null ? Map.of() : base.countsByVersionRange);
+        added.forEach(member -> countsByVersionRange.merge(member.getVersions(), 1, Integer::sum));
+        removed.forEach(member -> countsByVersionRange.merge(member.getVersions(), -1, Integer::sum));
+        countsByVersionRange.values().removeIf(count -> count == 0);
+        versionSupport = VersionSupport.compute(countsByVersionRange);
+        long[] changedKeys = Stream.concat(removed.stream(), added.stream())
+                .mapToLong(Roster::getKey)
                 .sorted()
                 .toArray();
-        versionSupport =
-                VersionSupport.compute(members.stream().map(Member::getVersions).toList());
+        pages = computePages(crypto, base == null ? List.of() : base.pages, changedKeys);
+        digest = Digest.compute(crypto, getManifest());
+    }
+
+    /** Returns this roster after {@code delta}, passing each new member through {@code interner}. */
+    public Roster applyDelta(CryptoSuite crypto, RosterDelta delta, UnaryOperator<Member> interner) {
+        List<Member> removed = new ArrayList<>();
+        List<Member> added = new ArrayList<>();
+        for (RosterDelta.Change change : delta.changes()) {
+            Member previous = findMember(change.position());
+            if (previous != null && !previous.equals(change.member())) {
+                removed.add(previous);
+            }
+            if (change.member() != null && !change.member().equals(previous)) {
+                added.add(interner.apply(change.member()));
+            }
+        }
+        return removed.isEmpty() && added.isEmpty() ? this : new Roster(crypto, this, removed, added);
     }
 
     /** Parses a page or a whole roster, or throws {@link MalformedMessageException}. */
@@ -95,36 +116,33 @@ public final class Roster {
 
     /** Returns all pages in one array, which the routers of a host share when they persist this roster. */
     public byte[] encode() {
-        byte[] bytes = encoding;
+        byte[] bytes = encoding.get();
         if (bytes == null) {
             bytes = encodeMembers(members);
-            encoding = bytes;
+            encoding = new WeakReference<>(bytes);
         }
         return bytes;
     }
 
-    /** Computed on first use, because only rosters without a common recent version are compared by their sketches. */
-    public RosterSketch getSketch(CryptoSuite crypto) {
-        RosterSketch computed = sketch;
-        if (computed == null) {
-            computed = RosterSketch.compute(crypto, members);
-            sketch = computed;
-        }
-        return computed;
+    public RosterSketch getSketch() {
+        return sketch;
     }
 
     /** Returns the encoded page with {@code pageDigest}, or null if none of {@code rosters} has it. */
     public static byte @Nullable [] findPage(List<Roster> rosters, Digest pageDigest) {
         for (Roster roster : rosters) {
-            List<Member> page = roster.pages.get(pageDigest);
-            if (page != null) {
-                return encodeMembers(page);
+            int startIndex = 0;
+            for (Page page : roster.pages) {
+                if (page.digest().equals(pageDigest)) {
+                    return encodeMembers(roster.members.subList(startIndex, startIndex + page.size()));
+                }
+                startIndex += page.size();
             }
         }
         return null;
     }
 
-    public List<Member> getMembers() {
+    public SortedIndex<Member> getMembers() {
         return members;
     }
 
@@ -141,7 +159,9 @@ public final class Roster {
     }
 
     public byte[] getManifest() {
-        return manifest;
+        ByteWriter writer = new ByteWriter(pages.size() * Digest.BYTES);
+        pages.forEach(page -> page.digest().write(writer));
+        return writer.toByteArray();
     }
 
     public int getPageCount() {
@@ -149,20 +169,7 @@ public final class Roster {
     }
 
     public @Nullable Member findMember(long position) {
-        int low = 0;
-        int high = members.size() - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            int order = Long.compareUnsigned(members.get(middle).getPosition(), position);
-            if (order == 0) {
-                return members.get(middle);
-            } else if (order < 0) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return null;
+        return members.find(SortedIndex.toUnsignedKey(position));
     }
 
     public @Nullable Member findMember(RecordKey key) {
@@ -172,26 +179,26 @@ public final class Roster {
 
     /** Returns the members that are not established yet at {@code wallMillis}. */
     public List<Member> findUpcomingMembers(long wallMillis) {
-        return getStage(wallMillis) == getLastStage()
-                ? List.of()
-                : members.stream()
-                        .filter(member -> member.activationMillis() > wallMillis)
-                        .toList();
+        return membersByActivation.subList(getStage(wallMillis), size());
     }
 
-    /** Returns how many distinct activation times have passed at {@code wallMillis}. Each stage has its own table. */
+    /** Returns the members by activation time, which is the key of the index. */
+    SortedIndex<Member> getMembersByActivation() {
+        return membersByActivation;
+    }
+
+    /** Returns how many members are established at {@code wallMillis}. Each stage has its own table. */
     public int getStage(long wallMillis) {
-        int index = Arrays.binarySearch(activationTimes, wallMillis);
-        return index >= 0 ? index + 1 : -index - 1;
+        return membersByActivation.countKeysUpTo(wallMillis);
     }
 
     public int getLastStage() {
-        return activationTimes.length;
+        return size();
     }
 
     /** Returns the wall time at which the next stage starts, or {@link Long#MAX_VALUE} for the last stage. */
     public long getStageEndMillis(int stage) {
-        return stage < activationTimes.length ? activationTimes[stage] : Long.MAX_VALUE;
+        return stage < size() ? membersByActivation.getKey(stage) : Long.MAX_VALUE;
     }
 
     @Override
@@ -208,6 +215,41 @@ public final class Roster {
         ByteWriter writer = new ByteWriter();
         members.forEach(member -> member.write(writer));
         return writer.toByteArray();
+    }
+
+    private static long getKey(Member member) {
+        return SortedIndex.toUnsignedKey(member.getPosition());
+    }
+
+    /** A page depends on its members and on the next one, so one of {@code basePages} is kept if no change lies in that range. */
+    private List<Page> computePages(CryptoSuite crypto, List<Page> basePages, long[] changedKeys) {
+        List<Page> computed = new ArrayList<>(basePages.size() + 1);
+        int baseIndex = 0;
+        int changeIndex = 0;
+        for (int startIndex = 0; startIndex < members.size(); ) {
+            long firstKey = members.getKey(startIndex);
+            while (baseIndex < basePages.size() && basePages.get(baseIndex).firstKey() < firstKey) {
+                baseIndex++;
+            }
+            while (changeIndex < changedKeys.length && changedKeys[changeIndex] < firstKey) {
+                changeIndex++;
+            }
+            long endKey = baseIndex + 1 < basePages.size()
+                    ? basePages.get(baseIndex + 1).firstKey()
+                    : Long.MAX_VALUE;
+            Page page;
+            if (baseIndex < basePages.size()
+                    && basePages.get(baseIndex).firstKey() == firstKey
+                    && (changeIndex == changedKeys.length || changedKeys[changeIndex] > endKey)) {
+                page = basePages.get(baseIndex);
+            } else {
+                List<Member> pageMembers = members.subList(startIndex, findPageEnd(startIndex));
+                page = new Page(firstKey, pageMembers.size(), Digest.compute(crypto, encodeMembers(pageMembers)));
+            }
+            computed.add(page);
+            startIndex += page.size();
+        }
+        return computed;
     }
 
     private int findPageEnd(int startIndex) {

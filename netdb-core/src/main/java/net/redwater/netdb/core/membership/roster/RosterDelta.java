@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -36,23 +35,14 @@ public record RosterDelta(List<Change> changes) {
 
     public static RosterDelta compute(Roster source, Roster target) {
         List<Change> changes = new ArrayList<>();
-        List<Member> sourceMembers = source.getMembers();
-        int sourceIndex = 0;
-        for (Member member : target.getMembers()) {
-            while (sourceIndex < sourceMembers.size()
-                    && isBefore(sourceMembers.get(sourceIndex), member.getPosition())) {
-                changes.add(
-                        Change.createRemoval(sourceMembers.get(sourceIndex++).getPosition()));
-            }
-            boolean inSource = sourceIndex < sourceMembers.size()
-                    && sourceMembers.get(sourceIndex).getPosition() == member.getPosition();
-            if (!inSource || !sourceMembers.get(sourceIndex++).equals(member)) {
-                changes.add(Change.createListing(member));
-            }
-        }
-        for (Member member : sourceMembers.subList(sourceIndex, sourceMembers.size())) {
-            changes.add(Change.createRemoval(member.getPosition()));
-        }
+        source.getMembers()
+                .forEachDifference(
+                        target.getMembers(),
+                        (previous, next) -> changes.add(
+                                next == null
+                                        ? Change.createRemoval(
+                                                Objects.requireNonNull(previous).getPosition())
+                                        : Change.createListing(next)));
         return new RosterDelta(changes);
     }
 
@@ -95,29 +85,5 @@ public record RosterDelta(List<Change> changes) {
 
     public boolean affectsPosition(long position) {
         return changes.stream().anyMatch(change -> change.position() == position);
-    }
-
-    /** Returns the members of {@code base} after these changes, passing each new one through {@code interner}. */
-    public List<Member> applyTo(Roster base, UnaryOperator<Member> interner) {
-        List<Member> baseMembers = base.getMembers();
-        List<Member> members = new ArrayList<>(baseMembers.size() + changes.size());
-        int baseIndex = 0;
-        for (Change change : changes) {
-            while (baseIndex < baseMembers.size() && isBefore(baseMembers.get(baseIndex), change.position())) {
-                members.add(baseMembers.get(baseIndex++));
-            }
-            if (baseIndex < baseMembers.size() && baseMembers.get(baseIndex).getPosition() == change.position()) {
-                baseIndex++;
-            }
-            if (change.member() != null) {
-                members.add(interner.apply(change.member()));
-            }
-        }
-        members.addAll(baseMembers.subList(baseIndex, baseMembers.size()));
-        return members;
-    }
-
-    private static boolean isBefore(Member member, long position) {
-        return Long.compareUnsigned(member.getPosition(), position) < 0;
     }
 }

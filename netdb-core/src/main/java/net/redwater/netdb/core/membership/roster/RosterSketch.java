@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -27,6 +28,8 @@ public final class RosterSketch {
 
     private static final int FINGERPRINT_MASK = 0xffff;
 
+    static final RosterSketch EMPTY = new RosterSketch();
+
     private final long[] positions = new long[CELL_COUNT];
 
     /** An entry's tag is a 16-bit checksum, which shows that it is alone in a cell, and a 16-bit fingerprint of its ID. */
@@ -34,11 +37,12 @@ public final class RosterSketch {
 
     private RosterSketch() {}
 
-    static RosterSketch compute(CryptoSuite crypto, List<Member> members) {
-        RosterSketch sketch = new RosterSketch();
-        for (Member member : members) {
-            sketch.toggleEntry(Entry.of(crypto, member.getPosition(), (int) member.computeId(crypto)));
-        }
+    /** Returns the sketch of this one's roster without {@code removed}, and with {@code added}. */
+    RosterSketch toggleMembers(CryptoSuite crypto, List<Member> removed, List<Member> added) {
+        RosterSketch sketch = computeDifference(EMPTY);
+        Stream.concat(removed.stream(), added.stream())
+                .forEach(member ->
+                        sketch.toggleEntry(Entry.of(crypto, member.getPosition(), (int) member.computeId(crypto))));
         return sketch;
     }
 
@@ -58,13 +62,38 @@ public final class RosterSketch {
         return writer;
     }
 
+    /**
+     * Returns the delta from this sketch's roster to {@code target}, or null if it differs in too many entries from that and from each of
+     * {@code versions}. The delta can have changes without effect.
+     */
+    public @Nullable RosterDelta findDelta(CryptoSuite crypto, Roster target, List<Roster> versions) {
+        RosterDelta delta = findDelta(crypto, target);
+        for (int index = 0; delta == null && index < versions.size(); index++) {
+            RosterDelta first = findDelta(crypto, versions.get(index));
+            if (first != null) {
+                RosterDelta second = RosterDelta.compute(versions.get(index), target);
+                delta = RosterDelta.of(Stream.concat(first.changes().stream(), second.changes().stream())
+                        .toList());
+            }
+        }
+        return delta;
+    }
+
     /** Returns the delta from this sketch's roster to {@code target}, or null if they differ in too many entries. */
     public @Nullable RosterDelta findDelta(CryptoSuite crypto, Roster target) {
-        RosterSketch targetSketch = target.getSketch(crypto);
+        RosterSketch difference = computeDifference(target.getSketch());
+        // A difference that leaves no cell empty is nearly always too large, and finding that out takes a hash per
+        // cell.
+        return IntStream.range(0, CELL_COUNT).anyMatch(difference::isCellEmpty)
+                ? difference.extractDelta(crypto, target)
+                : null;
+    }
+
+    private RosterSketch computeDifference(RosterSketch other) {
         RosterSketch difference = new RosterSketch();
-        Arrays.setAll(difference.positions, index -> positions[index] ^ targetSketch.positions[index]);
-        Arrays.setAll(difference.tags, index -> tags[index] ^ targetSketch.tags[index]);
-        return difference.extractDelta(crypto, target);
+        Arrays.setAll(difference.positions, index -> positions[index] ^ other.positions[index]);
+        Arrays.setAll(difference.tags, index -> tags[index] ^ other.tags[index]);
+        return difference;
     }
 
     /** Empties this difference of two sketches by removing entries that are alone in a cell, which can isolate others. */

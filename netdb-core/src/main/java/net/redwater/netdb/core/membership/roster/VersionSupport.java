@@ -1,6 +1,11 @@
 package net.redwater.netdb.core.membership.roster;
 
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.wire.VersionRange;
 
 /**
@@ -13,11 +18,30 @@ import net.redwater.netdb.core.wire.VersionRange;
  */
 public record VersionSupport(int activeVersion, int requiredVersion) {
     public static VersionSupport compute(List<VersionRange> ranges) {
-        if (ranges.isEmpty()) {
-            return new VersionSupport(VersionRange.INITIAL.max(), VersionRange.INITIAL.min());
+        return compute(ranges.stream().collect(Collectors.toMap(range -> range, range -> 1, Integer::sum)));
+    }
+
+    static VersionSupport compute(Map<VersionRange, Integer> countsByRange) {
+        int count = countsByRange.values().stream().mapToInt(Integer::intValue).sum();
+        return count == 0
+                ? new VersionSupport(VersionRange.INITIAL.max(), VersionRange.INITIAL.min())
+                : new VersionSupport(
+                        findVersion(countsByRange, VersionRange::max, count / 4),
+                        findVersion(countsByRange, VersionRange::min, (count - 1) / 2));
+    }
+
+    /** Returns the version at {@code index} among all floodfills' in increasing order. */
+    private static int findVersion(
+            Map<VersionRange, Integer> countsByRange, ToIntFunction<VersionRange> toVersion, int index) {
+        Iterator<VersionRange> ranges = countsByRange.keySet().stream()
+                .sorted(Comparator.comparingInt(toVersion))
+                .iterator();
+        for (int count = 0; ; ) {
+            VersionRange range = ranges.next();
+            count += countsByRange.getOrDefault(range, 0);
+            if (count > index) {
+                return toVersion.applyAsInt(range);
+            }
         }
-        int[] maxVersions = ranges.stream().mapToInt(VersionRange::max).sorted().toArray();
-        int[] minVersions = ranges.stream().mapToInt(VersionRange::min).sorted().toArray();
-        return new VersionSupport(maxVersions[ranges.size() / 4], minVersions[(ranges.size() - 1) / 2]);
     }
 }

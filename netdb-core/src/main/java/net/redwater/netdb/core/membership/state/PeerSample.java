@@ -23,7 +23,7 @@ public record PeerSample(List<Contact> peers, boolean includesSelf) {
         return draw(context, contacts, Function.identity(), peerCount);
     }
 
-    private static <T> PeerSample draw(
+    public static <T> PeerSample draw(
             MembershipContext context, List<T> elements, Function<T, Contact> toContact, int peerCount) {
         List<Contact> peers = new ArrayList<>(peerCount);
         boolean drewSelf = false;

@@ -84,8 +84,9 @@ public final class TableTimeline {
         Set<FloodfillTable> tables = new LinkedHashSet<>();
         retiredTables.forEach(retired -> tables.add(retired.table()));
         tables.add(table);
-        int lastStage = Math.min(roster.getLastStage(), stage + MAX_UPCOMING_STAGES);
-        for (int upcomingStage = stage + 1; upcomingStage <= lastStage; upcomingStage++) {
+        int upcomingStage = stage;
+        for (int count = 0; count < MAX_UPCOMING_STAGES && upcomingStage < roster.getLastStage(); count++) {
+            upcomingStage = roster.getStage(roster.getStageEndMillis(upcomingStage));
             tables.add(getTable(roster, upcomingStage));
         }
         List<FloodfillTable> updatedTables = List.copyOf(tables);
