@@ -46,6 +46,7 @@ final class Parsers {
                     "core.membership.probe.ProbeReply#decode",
                     "core.membership.poll.Vote#decode",
                     "core.membership.hotkey.HotKeyNotice#read",
+                    "core.membership.hotkey.HotKeyPush#decode",
                     "core.membership.state.SharedSettings#decode",
                     "core.membership.roster.Roster#decodeMembers",
                     "core.membership.roster.RosterDelta#decode",

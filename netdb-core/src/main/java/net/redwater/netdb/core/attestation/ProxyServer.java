@@ -19,6 +19,7 @@ public final class ProxyServer implements RequestHandler {
     private static final int MAX_KEY_COUNT = 128;
 
     private final ProxyContext context;
+    private final CrowdDetector crowdDetector;
 
     /** Least recently queried first, so that queries for many cold keys do not displace a hot one. */
     private final Map<RoutingKey, KeyBatcher> batchers = new LinkedHashMap<>(16, 0.75f, true);
@@ -30,7 +31,9 @@ public final class ProxyServer implements RequestHandler {
             RecordKey routerKey,
             Channel directChannel,
             KeyCapacity capacity,
+            CrowdDetector crowdDetector,
             DoubleSupplier uplinkDelayMillis) {
+        this.crowdDetector = crowdDetector;
         ProxyBudget budget = new ProxyBudget(environment.clock(), capacity);
         context = new ProxyContext(
                 environment,
@@ -46,6 +49,7 @@ public final class ProxyServer implements RequestHandler {
     @Override
     public void handleRequest(IncomingRequest request) {
         ProxyQuery query = ProxyQuery.decode(request.getPayload());
+        crowdDetector.recordQuery(query.routingKey());
         if (!context.membership().isReadable()) {
             request.refuse(new DirectoryReply.NotReady().encode());
         } else if (request.requestAdmission(query.routingKey().suffix())) {

@@ -61,6 +61,7 @@ final class HotKeys {
 
         Referral referral = Referral.NONE;
         long expiryMillis;
+        int listedProxyCount;
         int answerCount = 1;
         long nextFallbackMillis = Long.MIN_VALUE;
     }
@@ -107,12 +108,22 @@ final class HotKeys {
         newKeys = newKeys.applyVotes(votes);
     }
 
-    /** Adds a key that the router's {@code polledKeys} or the latest answers list, unless its replicas have stated otherwise. */
+    /**
+     * Adds a key that the router's {@code polledKeys} or the latest answers list. What its replicas have stated prevails, unless the
+     * listing has risen since, as it does in a sudden crowd.
+     */
     void adoptListing(RecordKey key, RoutingKey routingKey, HotKeyList polledKeys) {
         int listedProxyCount = Math.max(polledKeys.getProxyCount(routingKey), newKeys.getProxyCount(routingKey));
-        if (listedProxyCount > 0 && findEntry(key) == null) {
-            putEntry(key, new Referral(listedProxyCount, 100), ASSUMED_RETENTION_MILLIS);
+        if (listedProxyCount == 0) {
+            return;
         }
+        Entry entry = findEntry(key);
+        // A listed count is rounded up to a power of 2.
+        if (entry == null
+                || (listedProxyCount > entry.listedProxyCount && listedProxyCount >= 2 * entry.referral.proxyCount())) {
+            entry = putEntry(key, new Referral(listedProxyCount, 100), ASSUMED_RETENTION_MILLIS);
+        }
+        entry.listedProxyCount = listedProxyCount;
     }
 
     /** Saves the {@code route} of a successful lookup. Does nothing unless {@code key} is hot. */
@@ -149,12 +160,13 @@ final class HotKeys {
         }
     }
 
-    private void putEntry(RecordKey key, Referral referral, long retentionMillis) {
+    private Entry putEntry(RecordKey key, Referral referral, long retentionMillis) {
         // Removed first, so that the entry becomes the newest.
         Entry entry = Objects.requireNonNullElseGet(entries.remove(key), Entry::new);
         entry.referral = referral;
         entry.expiryMillis = environment.clock().getMonotonicMillis() + retentionMillis;
         entries.put(key, entry);
+        return entry;
     }
 
     private @Nullable Entry findEntry(RecordKey key) {

@@ -101,8 +101,6 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 this,
                 new AttemptScheduler.Settings(AttemptQueue.Rank.LOOKUP, Priority.FIRST_ATTEMPT, backoff),
                 ticket);
-        context.hotKeys()
-                .adoptListing(target.getKey(), routingKey, context.membership().getHotKeys());
         Referral referral = getReferral();
         state = referral.isHot() && 100 * drawTunnelQuantile() < referral.proxiedPercent()
                 ? State.ASKING_PROXIES
@@ -394,7 +392,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return context.membership().getTable().getReplicas(routingKey);
     }
 
+    /** A push may list the key while the lookup runs. */
     private Referral getReferral() {
+        context.hotKeys()
+                .adoptListing(target.getKey(), routingKey, context.membership().getHotKeys());
         return context.hotKeys().getReferral(target.getKey());
     }
 

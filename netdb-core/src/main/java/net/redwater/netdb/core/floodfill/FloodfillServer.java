@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.CrowdDetector;
 import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.attestation.ProxyServer;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -192,6 +193,7 @@ public final class FloodfillServer implements RequestHandler {
                 identity.signingKeyPair(),
                 capacity,
                 loadControl::getCongestionMillis);
+        CrowdDetector crowdDetector = new CrowdDetector(environment, membership);
         return new Replica(
                 store,
                 state,
@@ -199,7 +201,14 @@ public final class FloodfillServer implements RequestHandler {
                 readinessTracker,
                 migration,
                 new LookupHandler(
-                        environment, store, retirements, readinessTracker, placement, referralPolicy, attester),
+                        environment,
+                        store,
+                        retirements,
+                        readinessTracker,
+                        placement,
+                        referralPolicy,
+                        attester,
+                        crowdDetector),
                 new RetirementServer(
                         environment, membership, directChannel, loadControl, placement, store, retirements),
                 new ProxyServer(
@@ -209,6 +218,7 @@ public final class FloodfillServer implements RequestHandler {
                         identity.key(),
                         directChannel,
                         capacity,
+                        crowdDetector,
                         loadControl::getQueueDelayMillis),
                 new StoreHandler(
                         environment, loadControl, admission, placement, store, readinessTracker, flooder, announcer),

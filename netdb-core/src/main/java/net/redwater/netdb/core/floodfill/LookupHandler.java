@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.function.Function;
 import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.Attester;
+import net.redwater.netdb.core.attestation.CrowdDetector;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.Referral;
@@ -26,6 +27,7 @@ final class LookupHandler {
     private final Placement placement;
     private final ReferralPolicy referralPolicy;
     private final Attester attester;
+    private final CrowdDetector crowdDetector;
     private final Counter answerCounter;
     private final Counter referralCounter;
     private final Counter attestationCounter;
@@ -38,7 +40,8 @@ final class LookupHandler {
             ReadinessTracker readinessTracker,
             Placement placement,
             ReferralPolicy referralPolicy,
-            Attester attester) {
+            Attester attester,
+            CrowdDetector crowdDetector) {
         Metrics metrics = environment.metrics();
         clock = environment.clock();
         this.store = store;
@@ -47,6 +50,7 @@ final class LookupHandler {
         this.placement = placement;
         this.referralPolicy = referralPolicy;
         this.attester = attester;
+        this.crowdDetector = crowdDetector;
         answerCounter = metrics.getCounter("floodfill_answers", "Lookup queries answered.");
         referralCounter = metrics.getCounter("floodfill_referrals", "Answers that referred the client to proxies.");
         attestationCounter = metrics.getCounter("floodfill_attestations", "Answers signed for proxies.");
@@ -55,6 +59,7 @@ final class LookupHandler {
 
     void handleLookup(IncomingRequest request) {
         LookupQuery query = LookupQuery.decode(request.getPayload());
+        crowdDetector.recordQuery(query.routingKey());
         SignedRecord record = findRecord(query.routingKey());
         Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
         if (referralPolicy.shouldShedLookup(query.routingKey())) {

@@ -14,7 +14,9 @@ import net.redwater.netdb.core.membership.admission.Enrollment;
 import net.redwater.netdb.core.membership.backup.BackupHolder;
 import net.redwater.netdb.core.membership.backup.BackupIssuer;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.membership.hotkey.HotKeyPush;
 import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
+import net.redwater.netdb.core.membership.hotkey.PolledHotKeys;
 import net.redwater.netdb.core.membership.maintenance.RosterMaintainer;
 import net.redwater.netdb.core.membership.poll.RosterPoll;
 import net.redwater.netdb.core.membership.poll.RosterRefresher;
@@ -95,7 +97,7 @@ public final class Membership implements MembershipView, RequestHandler {
     private @Nullable ViewState notifiedState;
     private Cancellable expiryTimer = Cancellable.NONE;
     private Cancellable removalTimer = Cancellable.NONE;
-    private HotKeyList hotKeys = HotKeyList.EMPTY;
+    private final PolledHotKeys hotKeys;
     private Runnable recordLossListener = () -> {};
     private boolean recordsLost;
     private boolean votersDegraded;
@@ -134,6 +136,7 @@ public final class Membership implements MembershipView, RequestHandler {
         splitState = new SplitState(context, store);
         backupHolder = new BackupHolder(context, local, store);
         backupIssuer = new BackupIssuer(context, local, store, this::handleRosterRestore);
+        hotKeys = new PolledHotKeys(environment.crypto());
         hotKeyRegistry = new HotKeyRegistry(context, local);
         server = new RosterServer(
                 context,
@@ -431,7 +434,12 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public HotKeyList getHotKeys() {
-        return hotKeys;
+        return hotKeys.getList();
+    }
+
+    /** Handles a whole datagram of the type HOT_KEY_PUSH, or throws {@code MalformedMessageException}. */
+    public void handleHotKeyPush(Endpoint source, byte[] datagram) {
+        hotKeys.handlePush(source, HotKeyPush.decode(datagram));
     }
 
     @Override
@@ -442,6 +450,11 @@ public final class Membership implements MembershipView, RequestHandler {
     @Override
     public void reportHotKey(RoutingKey routingKey, int proxyCount) {
         hotKeyRegistry.reportHotKey(routingKey, proxyCount);
+    }
+
+    @Override
+    public void reportCrowd(RoutingKey routingKey) {
+        hotKeyRegistry.reportCrowd(routingKey);
     }
 
     @Override
@@ -538,7 +551,7 @@ public final class Membership implements MembershipView, RequestHandler {
             versions.recordSuccessfulPoll();
         }
         votersDegraded = result.availability().degraded();
-        hotKeys = hotKeys.applyVotes(result.hotKeyVotes());
+        hotKeys.recordPoll(result.hotKeyVotes());
         RosterDelta delta = result.delta();
         if (delta != null && !local.isCutOff()) {
             if (result.availability().recordsLost() && !recordsLost) {

@@ -116,7 +116,7 @@ public interface MembershipView {
     /** Hints at a newer table or an isolation. It causes direct traffic, so no lookup's outcome may trigger it (R12). */
     default void checkForChanges() {}
 
-    /** Returns the hot keys on which the latest poll's floodfills agreed. No lookup of this router affects them (R12). */
+    /** Returns the hot keys on which the latest poll's floodfills agree, with their pushes since. No lookup of this router affects them (R12). */
     default HotKeyList getHotKeys() {
         return HotKeyList.EMPTY;
     }
@@ -128,6 +128,9 @@ public interface MembershipView {
 
     /** Reports that this floodfill refers the lookups of {@code routingKey} to {@code proxyCount} proxies (O6). */
     default void reportHotKey(RoutingKey routingKey, int proxyCount) {}
+
+    /** Announces that the lookups of {@code routingKey} have just jumped to a rate that is not known yet. */
+    default void reportCrowd(RoutingKey routingKey) {}
 
     /** Sets the listener that learns from each reply to a probe since when that peer has run. Only a floodfill sends any. */
     default void setPeerStartListener(Prober.StartListener listener) {}

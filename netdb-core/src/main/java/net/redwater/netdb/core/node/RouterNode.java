@@ -227,6 +227,8 @@ public final class RouterNode {
                 if (type == DatagramType.NETWORK_ID_REQUEST && !membership.isOptedOut()) {
                     networkIdExchange.handleRequest(source, datagram);
                 }
+            } else if (type == DatagramType.HOT_KEY_PUSH) {
+                membership.handleHotKeyPush(source, datagram);
             } else {
                 exchange.handleDatagram(source, type, datagram);
             }

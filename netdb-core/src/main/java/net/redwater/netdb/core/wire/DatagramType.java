@@ -11,6 +11,7 @@ public enum DatagramType {
     UPLOAD_REQUEST(5),
     UPLOAD(6),
     BUSY(7),
+    HOT_KEY_PUSH(8),
     NETWORK_ID_REQUEST(14),
     NETWORK_ID_REPLY(15),
 
@@ -65,7 +66,7 @@ public enum DatagramType {
         return code;
     }
 
-    /** Returns whether this type travels on the links of a tunnel; all other types belong to exchanges. */
+    /** Returns whether this type travels on the links of a tunnel; all other types but {@link #HOT_KEY_PUSH} belong to exchanges. */
     public boolean isTunnelTraffic() {
         return code >= BUILD_REQUEST.code;
     }

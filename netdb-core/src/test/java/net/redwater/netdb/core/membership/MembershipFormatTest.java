@@ -131,6 +131,7 @@ class MembershipFormatTest {
                 Math.floorMod(first, Roster.MAX_PAGE_COUNT),
                 2,
                 new HotKeyList(Map.of((int) first & ~7, (int) second & 7)),
+                first + second,
                 !flag,
                 flag ? GrowthMemory.RECOVERED : GrowthMemory.ONLY_FOUNDERS,
                 flag ? millis : 0,

@@ -255,7 +255,11 @@ final class MembershipRouter {
 
     private void receiveDatagram(Endpoint source, byte[] datagram) {
         try {
-            exchange.handleDatagram(source, DatagramType.of(datagram), datagram);
+            if (DatagramType.of(datagram) == DatagramType.HOT_KEY_PUSH) {
+                membership.handleHotKeyPush(source, datagram);
+            } else {
+                exchange.handleDatagram(source, DatagramType.of(datagram), datagram);
+            }
         } catch (MalformedMessageException exception) {
             host.getEnvironment()
                     .metrics()

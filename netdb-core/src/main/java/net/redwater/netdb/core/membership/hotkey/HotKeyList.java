@@ -28,7 +28,7 @@ public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
     static final int MAX_LEVEL = 7;
 
     /** Liars who made a key hot for one router alone could recognize that router's lookups of it, so a majority is not enough. */
-    private static final int MIN_VOTE_COUNT = 4;
+    static final int MIN_VOTE_COUNT = 4;
 
     private static final double MIN_VOTE_FRACTION = 0.75;
 
@@ -62,6 +62,17 @@ public record HotKeyList(Map<Integer, Integer> levelsByPrefix) {
 
         levelsByPrefix.forEach((prefix, level) -> writer.writeInt(prefix | level));
         return writer;
+    }
+
+    /** Returns this list with the prefix and level of {@code entry}. In a full list it displaces the lowest level. */
+    HotKeyList withEntry(int entry) {
+        Map<Integer, Integer> levels = new TreeMap<>(levelsByPrefix);
+        levels.put(entry & ~MAX_LEVEL, entry & MAX_LEVEL);
+        if (levels.size() > MAX_KEY_COUNT) {
+            levels.remove(Collections.min(levels.entrySet(), Map.Entry.comparingByValue())
+                    .getKey());
+        }
+        return new HotKeyList(levels);
     }
 
     /** Returns the keys on which the {@code votes} of one poll or lookup agree, each at its median level, or this list if they are too few. */

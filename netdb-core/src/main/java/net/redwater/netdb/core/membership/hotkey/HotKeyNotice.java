@@ -9,12 +9,15 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
- * A witness's signed statement that the routing key at {@code position} is hot.
+ * A floodfill's signed statement that the routing key at {@code position} is hot.
  *
- * @param level that of a {@link HotKeyList}
- * @param publicKey the witness's signing key, of which tables hold only the hash
+ * @param level that of a {@link HotKeyList}, as a witness has measured it, or {@link #CROWD} from any floodfill
+ * @param publicKey the floodfill's signing key, of which tables hold only the hash
  */
 public record HotKeyNotice(long position, int level, long wallMillis, byte[] publicKey, byte[] signature) {
+    /** Stands for the level of a sudden crowd, whose rate is not known yet. */
+    public static final int CROWD = HotKeyList.MAX_LEVEL + 1;
+
     private static final byte[] SIGNATURE_LABEL = "netdb hot key".getBytes(StandardCharsets.US_ASCII);
 
     public static HotKeyNotice sign(
@@ -31,7 +34,7 @@ public record HotKeyNotice(long position, int level, long wallMillis, byte[] pub
     public static HotKeyNotice read(ByteReader reader) {
         HotKeyNotice notice = new HotKeyNotice(
                 reader.readLong(),
-                reader.readBoundedU8("hot key level", HotKeyList.MAX_LEVEL),
+                reader.readBoundedU8("hot key level", CROWD),
                 Member.readTime(reader),
                 reader.readBytes(CryptoSuite.KEY_BYTES),
                 reader.readBytes(CryptoSuite.SIGNATURE_BYTES));

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.exchange.Response;
-import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.membership.hotkey.HotKeyVote;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.RosterDelta;
@@ -118,7 +118,7 @@ public final class RosterPoll {
             boolean freshlyConfirmed,
             int listingCount,
             Availability availability,
-            List<HotKeyList> hotKeyVotes,
+            List<HotKeyVote> hotKeyVotes,
             long startMonotonicMillis) {
         Result toFailure() {
             return new Result(
@@ -184,7 +184,7 @@ public final class RosterPoll {
     private boolean unconfirmed;
     private boolean growthForgotten;
     private Availability availability = Availability.NONE;
-    private List<HotKeyList> hotKeyVotes = List.of();
+    private List<HotKeyVote> hotKeyVotes = List.of();
     private final Map<Contact, Contact> movedPeers = new HashMap<>();
 
     public RosterPoll(
@@ -274,7 +274,12 @@ public final class RosterPoll {
         List<ReceivedVote> freshVotes = votes.stream()
                 .filter(received -> received.vote().freshness() == Vote.Freshness.FRESH)
                 .toList();
-        hotKeyVotes = votes.stream().map(received -> received.vote().hotKeys()).toList();
+        hotKeyVotes = votes.stream()
+                .map(received -> new HotKeyVote(
+                        received.reply().floodfill().endpoint(),
+                        received.vote().pushSecret(),
+                        received.vote().hotKeys()))
+                .toList();
         boolean hasMajority = votes.size() >= sample.getMajorityCount();
         int minVoterCount = getMinVoterCount(sample);
         // Erased voters abstain, or they would confirm the founders' roster to each other and then outvote the network.

@@ -101,6 +101,7 @@ public final class RosterServer {
                 roster.getPageCount(),
                 baseIndex,
                 hotKeys.getList(),
+                hotKeys.addSubscriber(request.getSource()),
                 local.isDegraded(),
                 memory,
                 memory == GrowthMemory.RECOVERED ? recoveryMillis.getAsLong() : 0,

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param overloaded whether the voter gets so many polls that new routers should wait
  * @param recordsLost whether the voter has just restarted with an empty record store
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
+ * @param pushSecret authenticates the pushes with which the voter amends {@code hotKeys}
  * @param degraded whether the voter misses so many members that some keys cannot be saved
  * @param splitStartMillis since when the voter has been split, or {@link SplitState#NOT_SPLIT}
  * @param recoveryMillis the time of the recovery if {@code growthMemory} is {@link GrowthMemory#RECOVERED}, and else 0
@@ -36,6 +37,7 @@ public record Vote(
         int pageCount,
         int baseIndex,
         HotKeyList hotKeys,
+        long pushSecret,
         boolean degraded,
         GrowthMemory growthMemory,
         long recoveryMillis,
@@ -78,6 +80,7 @@ public record Vote(
                 pageCount,
                 baseIndex,
                 hotKeys,
+                0,
                 false,
                 GrowthMemory.NONE,
                 0,
@@ -91,6 +94,7 @@ public record Vote(
         GrowthMemory growthMemory = GROWTH_MEMORY_VALUES.get((flags & ~SPLIT_FLAG) >> GROWTH_MEMORY_SHIFT);
         long recoveryMillis = growthMemory == GrowthMemory.RECOVERED ? Member.readTime(reader) : 0;
         long splitStartMillis = (flags & SPLIT_FLAG) != 0 ? Member.readTime(reader) : SplitState.NOT_SPLIT;
+        long pushSecret = reader.readLong();
         Vote vote = new Vote(
                 freshness,
                 (flags & OVERLOADED_FLAG) != 0,
@@ -100,6 +104,7 @@ public record Vote(
                 reader.readU16(),
                 reader.readBoundedU8("base index", LocalRoster.BASE_COUNT - 1),
                 HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT),
+                pushSecret,
                 (flags & DEGRADED_FLAG) != 0,
                 growthMemory,
                 recoveryMillis,
@@ -133,7 +138,10 @@ public record Vote(
         if (splitStartMillis != SplitState.NOT_SPLIT) {
             writer.writeLong(splitStartMillis);
         }
-        rosterDigest.write(time.write(writer)).writeU16(pageCount).writeU8(baseIndex);
+        rosterDigest
+                .write(time.write(writer.writeLong(pushSecret)))
+                .writeU16(pageCount)
+                .writeU8(baseIndex);
         return hotKeys.write(writer).toByteArray();
     }
 }
