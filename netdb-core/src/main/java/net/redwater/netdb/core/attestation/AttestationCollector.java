@@ -14,6 +14,7 @@ import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -27,10 +28,15 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 final class AttestationCollector {
     private static final int ROUND_TIMEOUT_MILLIS = 1000;
 
+    /** The retries of a large batch's clients would cost far more than the wait for replicas that are working off a queue. */
+    static final int LARGE_BATCH_TIMEOUT_MILLIS = 2000;
+
     private final ProxyContext context;
     private final ProxiedKey key;
     private final ReplicaGroups groups;
     private final Challenge challenge;
+    private final int timeoutMillis;
+    private final Priority priority;
     private final Consumer<Map<Contact, Attestation>> callback;
     private final Map<Contact, Attestation> attestations = new LinkedHashMap<>();
 
@@ -39,18 +45,22 @@ final class AttestationCollector {
             ProxiedKey key,
             ReplicaGroups groups,
             byte[] merkleRoot,
+            boolean isLargeBatch,
             Consumer<Map<Contact, Attestation>> callback) {
         this.context = context;
         this.key = key;
         this.groups = groups;
         this.callback = callback;
+        timeoutMillis = isLargeBatch ? LARGE_BATCH_TIMEOUT_MILLIS : ROUND_TIMEOUT_MILLIS;
+        // An overloaded replica refuses single lookups first. Its intervals limit these queries.
+        priority = isLargeBatch ? Priority.UPKEEP : Priority.FIRST_ATTEMPT;
         challenge = new Challenge(key.routingKey, merkleRoot);
     }
 
     /** Asks {@code primaries}, with the rest of {@code rankedMembers} as spares, until {@code quorums} have attested. */
     void start(List<Quorum> quorums, List<Contact> rankedMembers, List<Contact> primaries) {
         List<Request.CompletionRule> rules = CompletionRules.create(rankedMembers, quorums, member -> false);
-        long timeoutAtMillis = context.getMonotonicMillis() + ROUND_TIMEOUT_MILLIS;
+        long timeoutAtMillis = context.getMonotonicMillis() + timeoutMillis;
         sendRound(quorums, rankedMembers, primaries, rules, 1, response -> {
             if (Quorum.areMet(quorums, getFirmSigners()::contains)
                     || response.replies().size() == rankedMembers.size()
@@ -112,9 +122,8 @@ final class AttestationCollector {
                 + context.membership().getMedianClockLeadMillis();
         long skewMillis = context.network().parameters().maxClockSkewMillis() / 2;
         return attestations.entrySet().stream()
-                .filter(entry -> entry.getValue()
-                        .answer()
-                        .isTimeWithin(nowMillis - 2 * ROUND_TIMEOUT_MILLIS, nowMillis, skewMillis))
+                .filter(entry ->
+                        entry.getValue().answer().isTimeWithin(nowMillis - 2L * timeoutMillis, nowMillis, skewMillis))
                 .filter(entry -> groups.isAnswerCounted(
                         entry.getKey().getPosition(), entry.getValue().answer().groupMask()))
                 .map(Map.Entry::getKey)
@@ -134,7 +143,7 @@ final class AttestationCollector {
         long askedAtMillis = context.getMonotonicMillis();
         primaries.forEach(replica -> key.schedule.recordQuery(replica, askedAtMillis));
         context.directChannel()
-                .send(new Request(queries, rules, attachmentLimit, null, false, ROUND_TIMEOUT_MILLIS), response -> {
+                .send(new Request(queries, rules, attachmentLimit, null, false, timeoutMillis, priority), response -> {
                     recordResponse(response, askedAtMillis);
                     recordFailures(response, primaries, !Quorum.areMet(quorums, findResponders(response)::contains));
                     continuation.accept(response);

@@ -76,9 +76,13 @@ final class KeyBatcher {
         }
         double pacingMillis =
                 batchSize * context.budget().getPacingMillis(query, KeyCapacity.PROOF_WIRE_BYTES + recordBytes);
-        request.announceAttachment(timerAtMillis
-                - context.getMonotonicMillis()
-                + (long) (collectionMillis * COLLECTION_MARGIN + pacingMillis));
+        // A large batch before the first attestation is that of a sudden crowd, which has left the replicas with a
+        // queue.
+        double expectedMillis = attested || batchSize < BatchBackoff.QUERIES_PER_BATCH
+                ? collectionMillis * COLLECTION_MARGIN
+                : AttestationCollector.LARGE_BATCH_TIMEOUT_MILLIS * 0.75;
+        request.announceAttachment(
+                timerAtMillis - context.getMonotonicMillis() + (long) (expectedMillis + pacingMillis));
     }
 
     /** Answers the queries of the open batch without attestations. Batches that have been sent still get theirs. */
@@ -153,18 +157,25 @@ final class KeyBatcher {
                 context.environment().crypto(),
                 batch.stream().map(pending -> pending.query().nonce()).toList());
         boolean awaitsClosestGroup = !closestGroup.isFailing();
-        new AttestationCollector(context, key, groups, tree.getRoot(), attestations -> {
-                    if (awaitsClosestGroup) {
-                        recordSigners(groups, attestations.keySet());
-                    }
-                    backoff.recordResult(
-                            Quorum.areMet(quorums, attestations::containsKey), context.getMonotonicMillis());
-                    collectionMillis += ((double) (context.getMonotonicMillis() - nowMillis) - collectionMillis) / 4;
-                    answerBatch(batch, tree::getPath, attestations);
-                    if (!openBatch.isEmpty()) {
-                        sendBatchIfDue(); // The intervals may have shrunk.
-                    }
-                })
+        new AttestationCollector(
+                        context,
+                        key,
+                        groups,
+                        tree.getRoot(),
+                        batch.size() >= BatchBackoff.QUERIES_PER_BATCH,
+                        attestations -> {
+                            if (awaitsClosestGroup) {
+                                recordSigners(groups, attestations.keySet());
+                            }
+                            backoff.recordResult(
+                                    Quorum.areMet(quorums, attestations::containsKey), context.getMonotonicMillis());
+                            collectionMillis +=
+                                    ((double) (context.getMonotonicMillis() - nowMillis) - collectionMillis) / 4;
+                            answerBatch(batch, tree::getPath, attestations);
+                            if (!openBatch.isEmpty()) {
+                                sendBatchIfDue(); // The intervals may have shrunk.
+                            }
+                        })
                 .start(quorums, rankedMembers, key.schedule.selectWithSurplus(quorums, rankedMembers, nowMillis));
         if (closestGroup.acquireProbe(nowMillis)) {
             new AttestationCollector(
@@ -172,6 +183,7 @@ final class KeyBatcher {
                             key,
                             groups,
                             tree.getRoot(),
+                            false,
                             attestations -> recordSigners(groups, attestations.keySet()))
                     .start(
                             List.of(QuorumPolicy.getGroupReadQuorum(groups.closest())),

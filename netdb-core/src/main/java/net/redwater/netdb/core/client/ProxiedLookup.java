@@ -36,7 +36,8 @@ final class ProxiedLookup {
     /** About the batch window that replicas with 128 KB/s impose. */
     private static final int ASSUMED_WINDOW_MILLIS_PER_PROXY = 3;
 
-    private static final int MAX_ASSUMED_WINDOW_MILLIS = 1200;
+    /** The replicas of a large crowd may have a queue, and a hedge by each of its clients would double the proxies' load. */
+    private static final int LARGE_CROWD_WINDOW_MILLIS = 1200;
 
     /** What is needed to evaluate a response. {@code route} has the proxies and the record that the request reuses. */
     private record SentRequest(ProxyQuery query, HotKeys.Route route, int proxyCount) {}
@@ -170,7 +171,7 @@ final class ProxiedLookup {
         }
         windowMillis = route.windowMillis() > 0 && !usesAllRanks
                 ? route.windowMillis()
-                : Math.min(MAX_ASSUMED_WINDOW_MILLIS, selection.range() * ASSUMED_WINDOW_MILLIS_PER_PROXY);
+                : assumeWindowMillis(selection.range());
         int awaitedCount = Math.min(answerCount, selection.primaries().size());
         List<Request.Target> targets = selection.createTargets(addQuery(
                 attempt,
@@ -181,6 +182,12 @@ final class ProxiedLookup {
         Request.CompletionRule rule = new Request.CompletionRule((1 << targets.size()) - 1, awaitedCount);
         return new Request(
                 targets, List.of(rule), selection.primaries().size(), null, false, Request.MAX_TIMEOUT_MILLIS);
+    }
+
+    private static int assumeWindowMillis(int proxyCount) {
+        return proxyCount > ProxySelector.MAX_SMALL_CROWD_PROXY_COUNT
+                ? LARGE_CROWD_WINDOW_MILLIS
+                : proxyCount * ASSUMED_WINDOW_MILLIS_PER_PROXY;
     }
 
     /** Like a retry to the replicas, one to proxies names the record that this lookup has already received. */

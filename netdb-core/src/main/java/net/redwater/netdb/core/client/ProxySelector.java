@@ -25,8 +25,8 @@ final class ProxySelector {
     /** The last spare comes from this multiple of the range, in case the crowd has outgrown the range. */
     private static final int OVERFLOW_FACTOR = 4;
 
-    /** In a larger crowd a redundant proxy would take bandwidth that others need. */
-    private static final int MAX_REDUNDANT_PROXY_COUNT = 160;
+    /** In a larger crowd a redundant proxy would take bandwidth and processor time that others need. */
+    static final int MAX_SMALL_CROWD_PROXY_COUNT = 64;
 
     /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
     private static final double COUNT_TOLERANCE = 1.5;
@@ -57,7 +57,7 @@ final class ProxySelector {
 
     /** Returns whether the proxies of a crowd of {@code proxyCount} have capacity for queries whose answers go unused. */
     boolean allowsRedundantProxy(int proxyCount) {
-        return widening == 1 && proxyCount <= MAX_REDUNDANT_PROXY_COUNT;
+        return widening == 1 && proxyCount <= MAX_SMALL_CROWD_PROXY_COUNT;
     }
 
     /** Returns the usable {@code knownProxies}, and draws more up to {@code primaryCount} while any are left to ask. */

@@ -28,6 +28,9 @@ public final class HotKeyRegistry {
     /** A floodfill misses a notice with a probability of e to the minus this. */
     private static final int FORWARD_COUNT = 5;
 
+    /** Each further hop of a crowd's notice adds about a tenth to the replicas' queues. */
+    private static final int CROWD_FORWARD_COUNT = 10;
+
     private static final long RENEWAL_MILLIS = 60_000;
 
     /** A renewal counts somewhat early, because other floodfills received the previous notice later than its signer. */
@@ -239,7 +242,7 @@ public final class HotKeyRegistry {
         List<Contact> peers = local.getTable()
                 .drawContacts(
                         context.environment().random(),
-                        FORWARD_COUNT,
+                        isCrowd ? CROWD_FORWARD_COUNT : FORWARD_COUNT,
                         peer -> peer.getPosition() != context.getOwnPosition());
         if (!peers.isEmpty()) {
             context.sendToAll(
