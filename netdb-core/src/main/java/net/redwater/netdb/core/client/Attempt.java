@@ -5,8 +5,12 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.tunnel.Tunnel;
 
-/** One request of an operation, through one tunnel. {@code index} counts from 0; the times are monotonic. */
-record Attempt(int index, Tunnel tunnel, long startMillis, long deadlineMillis) {
+/**
+ * One request of an operation, through one tunnel. {@code index} counts from 0; the times are monotonic.
+ *
+ * @param pipelined whether it is sent before its predecessor has ended, and counts only after that (see {@link AttemptPipeline})
+ */
+record Attempt(int index, Tunnel tunnel, long startMillis, long deadlineMillis, boolean pipelined) {
     boolean canReach(Contact floodfill) {
         return canReach(tunnel, floodfill);
     }

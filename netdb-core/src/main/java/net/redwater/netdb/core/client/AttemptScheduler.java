@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when, and through which tunnel, an operation sends each attempt. The next one follows only when the latest has been
- * answered, refused or is overdue (O1), and has a permit from the {@link AttemptQueue} (O3). The one exception is a hedge, which
- * the {@link HedgeBudget} limits. Only the operation's result or its deadline ends it.
+ * answered, refused or is overdue (O1), and has a permit from the {@link AttemptQueue} (O3). The exceptions are hedges and
+ * {@link AttemptPipeline pipelined} attempts, which the {@link HedgeBudget} limits. Only the operation's result or its deadline ends it.
  */
 public final class AttemptScheduler {
     /** When an operation finishes with the replies so far. This leaves time to save a version within the 10 s limit. */
@@ -46,6 +46,16 @@ public final class AttemptScheduler {
 
         /** Returns whether the result waits for an attempt through {@code tunnel}, even if that has responded before. */
         default boolean prefersTunnel(Tunnel tunnel) {
+            return false;
+        }
+
+        /** Returns whether the result probably needs a response through every tunnel, and no response would change the next request. */
+        default boolean expectsAllTunnels() {
+            return false;
+        }
+
+        /** Returns whether only the return of silent replicas can give a result, so that one further attempt before the deadline suffices. */
+        default boolean awaitsSilentReplicas() {
             return false;
         }
 
@@ -152,6 +162,11 @@ public final class AttemptScheduler {
         return attempts.countRespondingTunnels() >= 2;
     }
 
+    /** Returns whether responses have come through as many tunnels as a full pool has. */
+    boolean hasFullPoolResponded() {
+        return attempts.hasFullPoolResponded();
+    }
+
     /** Returns whether, in addition, the pool offers no tunnel that has not responded, or as many have as a full pool has. */
     boolean haveAllTunnelsResponded() {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
@@ -188,7 +203,13 @@ public final class AttemptScheduler {
                 }
             }
             case AWAITING_RESPONSE -> {
-                if (isOverdue(nowMillis)) {
+                if (attempts.hasPipelinedAttempt()) {
+                    if (nowMillis >= attempts.getOverdueMillis() || attempts.isLatestWithdrawn()) {
+                        awaitPipelinedAttempt();
+                    } else {
+                        setTimer(attempts.getOverdueMillis());
+                    }
+                } else if (isOverdue(nowMillis)) {
                     retryAttempt(settings.rank());
                 } else if (!tryHedge(nowMillis)) {
                     setResponseTimer(nowMillis);
@@ -215,10 +236,11 @@ public final class AttemptScheduler {
 
     /** Its retry awaits no timeout. That adds at most one attempt to a lookup, and none under congestion, which withdraws tunnels too. */
     private boolean isFirstDirectLookup() {
-        return settings.rank() == AttemptQueue.Rank.LOOKUP
-                && attempts.getCount() == 1
-                && dueMillis == deadlineMillis
-                && !context.lane().isCongested();
+        return isDirectLookup() && attempts.getCount() == 1 && !context.lane().isCongested();
+    }
+
+    private boolean isDirectLookup() {
+        return settings.rank() == AttemptQueue.Rank.LOOKUP && dueMillis == deadlineMillis;
     }
 
     private void retryAttempt(AttemptQueue.Rank rank) {
@@ -313,16 +335,42 @@ public final class AttemptScheduler {
     }
 
     private void sendAttempt(Tunnel tunnel) {
-        span.resume(getWait(), () -> startAttempt(tunnel));
+        span.resume(getWait(), () -> {
+            startAttempt(tunnel, false);
+            fillPipeline();
+        });
     }
 
-    private void startAttempt(Tunnel tunnel) {
-        Attempt attempt = new Attempt(attempts.getCount(), tunnel, context.getMonotonicMillis(), deadlineMillis);
+    private void fillPipeline() {
+        while (state == State.AWAITING_RESPONSE
+                && !refused
+                && operation.expectsAllTunnels()
+                && context.lane().hasSlack()) {
+            Tunnel tunnel = attempts.selectPipelineTunnel();
+            if (tunnel == null || !context.hedgeBudget().tryAcquireToken(Evidence.WEAK_READ)) {
+                return;
+            }
+            startAttempt(tunnel, true);
+        }
+    }
+
+    /** The attempt would be sent now in any case, so it has added no work. */
+    private void awaitPipelinedAttempt() {
+        context.hedgeBudget().refundToken();
+        attempts.awaitPipelinedAttempt();
+        advanceState();
+    }
+
+    private void startAttempt(Tunnel tunnel, boolean pipelined) {
+        Attempt attempt =
+                new Attempt(attempts.getCount(), tunnel, context.getMonotonicMillis(), deadlineMillis, pipelined);
         attempts.addAttempt(attempt);
         Request request = operation.createRequest(attempt);
         if (request == null) {
-            ticket.release();
-            backOff(settings.backoff().generateDelayMillis());
+            if (!pipelined) {
+                ticket.release();
+                backOff(settings.backoff().generateDelayMillis());
+            }
             return;
         }
         ticket.recordAttempt();
@@ -355,7 +403,7 @@ public final class AttemptScheduler {
             backOffAfterRefusal(attempt, 0);
             return;
         }
-        if (attempts.isPreviousPending(attempt)) {
+        if (!attempt.pipelined() && attempts.isPreviousPending(attempt)) {
             context.hedgeBudget().refundToken();
         }
         ticket.recordResponse(attempt.startMillis());
@@ -371,10 +419,18 @@ public final class AttemptScheduler {
             recordRefusal(attempt);
         }
         if (!isAwaited(attempt)) {
+            if (progressed && !refused && isLatestRepetition()) {
+                retryAttempt(AttemptQueue.Rank.CONTINUATION);
+            }
             return;
         }
-        if (progressed && overloadResult.isEmpty()) {
+        if (attempts.hasPipelinedAttempt()) {
+            awaitPipelinedAttempt();
+        } else if (progressed && overloadResult.isEmpty()) {
             retryAttempt(AttemptQueue.Rank.CONTINUATION);
+        } else if (!refused && operation.awaitsSilentReplicas()) {
+            ticket.release();
+            backOff(getFinalAttemptDelayMillis());
         } else if (busy) {
             backOffAfterRefusal(
                     attempt,
@@ -387,6 +443,21 @@ public final class AttemptScheduler {
             backOff(limitBackoffMillis(
                     settings.backoff().generateDelayMillis(isBounded ? MAX_REFUSAL_BACKOFF_MILLIS : Long.MAX_VALUE)));
         }
+    }
+
+    /** After the first response to a direct lookup, a later attempt in flight has the same request, and would lack the same replicas. */
+    private boolean isLatestRepetition() {
+        return state == State.AWAITING_RESPONSE
+                && isDirectLookup()
+                && attempts.countResponses() == 1
+                && context.lane().hasSlack();
+    }
+
+    /** Leaves time for one attempt, also through a slower tunnel. After that attempt, it lasts until the deadline. */
+    private long getFinalAttemptDelayMillis() {
+        long remainingMillis = deadlineMillis - context.getMonotonicMillis();
+        long attemptMillis = attempts.getOverdueMillis() - attempts.getLatestStartMillis();
+        return remainingMillis > attemptMillis ? Math.max(0, remainingMillis - attemptMillis * 3 / 2) : remainingMillis;
     }
 
     /** A backoff can take most of a call. Unless there was a refusal, it leaves the time of two attempts, or else of one. */
@@ -405,7 +476,9 @@ public final class AttemptScheduler {
     }
 
     private void backOffAfterRefusal(Attempt attempt, long retryAfterMillis) {
-        if (isAwaited(attempt)) {
+        if (isAwaited(attempt) && attempts.hasPipelinedAttempt()) {
+            awaitPipelinedAttempt();
+        } else if (isAwaited(attempt)) {
             long backoffMillis = settings.backoff().generateDelayMillis(MAX_REFUSAL_BACKOFF_MILLIS);
             backOff(Math.max(backoffMillis, Math.min(retryAfterMillis, MAX_REFUSAL_BACKOFF_MILLIS)));
         }

@@ -65,10 +65,11 @@ final class DirectLookup {
                         .filter(member -> asksAll || !tally.isAnswerCounted(groups, member))
                         .toList();
         List<Contact> targets = pulledReplicas.filterTargets(missing, attempt.tunnel(), tally::hasUnbackedClaim);
-        List<Request.CompletionRule> rules = getState() == State.ALL_MISSING || asksAll || tally.isProvisional(groups)
-                ? List.of()
-                : CompletionRules.create(
-                        targets, selectRetryQuorums(groups), member -> tally.isAnswerCounted(groups, member));
+        List<Request.CompletionRule> rules =
+                getState() == State.ALL_MISSING || attempt.pipelined() || asksAll || tally.isProvisional(groups)
+                        ? List.of()
+                        : CompletionRules.create(
+                                targets, selectRetryQuorums(groups), member -> tally.isAnswerCounted(groups, member));
         if (targets.stream().anyMatch(tally::hasUnbackedClaim)) {
             rules = rules.stream().map(DirectLookup::addSurplus).toList();
         }
@@ -84,12 +85,26 @@ final class DirectLookup {
 
     /** Several copies of the record defeat replicas that send useless ones, but a thin or busy path drops a response of that size. */
     private boolean needsSeveralCopies(Attempt attempt, ReplicaGroups groups, boolean congested) {
+        // It cannot learn from its predecessors which replicas withhold a newer record. Only such a record is attached.
+        if (attempt.pipelined()) {
+            return true;
+        }
         // Under congestion, a copy that has not arrived is more likely queued than withheld.
         boolean hasOneCopyFailed = (getState() == State.ALL_MISSING && !congested)
                 || groups.getMembers().stream().anyMatch(tally::isProvenFaulty);
         return hasOneCopyFailed
                 && tally.getReplies().findOverloadResult(groups).isEmpty()
                 && (attempt.index() >= MAX_SINGLE_COPY_ATTEMPT_COUNT || hasClosestGroupAnswered(groups));
+    }
+
+    /** Returns whether so many of the seniors that were asked are silent that one more rules out their quorum. */
+    boolean areSeniorsSilent(ReplicaGroups groups) {
+        return responseCount > 0
+                && QuorumPolicy.getHonestQuorum(groups.senior())
+                        .isMet(member -> tally.getReplies().findReply(member) == null
+                                && (responseCount > 1
+                                        || groups.getWitnesses().contains(member)
+                                        || groups.closest().contains(member)));
     }
 
     void handleResponse(Attempt attempt, Response response) {
@@ -128,16 +143,19 @@ final class DirectLookup {
                 : rule;
     }
 
-    /** A closest group that has failed once is asked again but not awaited, since Sybils may own it. */
+    /** A closest group or witnesses that have failed once are asked again but not awaited, since they may be dead, or Sybils. */
     private List<Quorum> selectRetryQuorums(ReplicaGroups groups) {
-        return hasClosestGroupAnswered(groups)
+        return QuorumPolicy.isConfirmedRead(groups, member -> hasAnswered(groups, member))
                 ? QuorumPolicy.getConfirmedReadQuorums(groups)
                 : List.of(QuorumPolicy.getGroupReadQuorum(groups.senior()));
     }
 
     private boolean hasClosestGroupAnswered(ReplicaGroups groups) {
-        return QuorumPolicy.getGroupReadQuorum(groups.closest())
-                .isMet(member -> tally.isAnswerCounted(groups, member) || tally.hasUnbackedClaim(member));
+        return QuorumPolicy.getGroupReadQuorum(groups.closest()).isMet(member -> hasAnswered(groups, member));
+    }
+
+    private boolean hasAnswered(ReplicaGroups groups, Contact member) {
+        return tally.isAnswerCounted(groups, member) || tally.hasUnbackedClaim(member);
     }
 
     private @Nullable Request createQueries(

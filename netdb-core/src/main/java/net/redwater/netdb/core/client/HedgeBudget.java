@@ -19,6 +19,8 @@ final class HedgeBudget {
         DELAY(2),
         /** One of the identity's latest calls has used half of its time. After a surge, it competes with the backlog of all identities. */
         DEADLINE(8),
+        /** The result probably needs a response through every tunnel, so the attempt would follow anyway. */
+        WEAK_READ(8),
 
         /** A tunnel has lost an attempt, and on slow links only 3 sequential ones fit before the deadline. */
         LOSS(16),

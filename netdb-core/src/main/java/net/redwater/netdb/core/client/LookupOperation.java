@@ -132,6 +132,25 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return readGroups != null && search.needsAttempt(tunnel, getGroups());
     }
 
+    @Override
+    public boolean expectsAllTunnels() {
+        if (scheduler.getAttemptCount() < 2) {
+            return false;
+        }
+        ReplicaGroups groups = getGroups();
+        return !rolledBack
+                && tally.lacksOnlySilentReplicas(groups)
+                && (state == State.ASKING_REPLICAS
+                        ? direct.areSeniorsSilent(groups)
+                        : tally.getStrength(groups) == ReadTally.Strength.READ);
+    }
+
+    @Override
+    public boolean awaitsSilentReplicas() {
+        ReplicaGroups groups = getGroups();
+        return scheduler.hasFullPoolResponded() && !tally.isRead(groups) && tally.lacksOnlySilentReplicas(groups);
+    }
+
     /** A key that is hot is asked of its replicas only once, and only by the share of lookups that they have room for. */
     @Override
     public @Nullable Request createRequest(Attempt attempt) {

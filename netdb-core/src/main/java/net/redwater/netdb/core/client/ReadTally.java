@@ -150,6 +150,22 @@ final class ReadTally {
         return !isAnswerCounted(groups, replica) && !isProvenFaulty(replica);
     }
 
+    /**
+     * Returns whether every replica has either an answer that counts or no reply at all. Saturated replicas and a disconnected
+     * last relay leave whole groups silent, so more replicas than may lie must have answered.
+     */
+    boolean lacksOnlySilentReplicas(ReplicaGroups groups) {
+        int answerCount = 0;
+        for (Contact member : groups.getMembers()) {
+            if (isAnswerCounted(groups, member)) {
+                answerCount++;
+            } else if (replies.findReply(member) != null) {
+                return false;
+            }
+        }
+        return answerCount > QuorumPolicy.getMaxFaultCount(groups.closest());
+    }
+
     /** Sybils that own the closest group, and their last relays, must not be able to deny a record by themselves. */
     boolean isResultPlausible(ReplicaGroups groups) {
         return QuorumPolicy.getHonestQuorum(groups.senior()).isMet(member -> isAnswerCounted(groups, member))

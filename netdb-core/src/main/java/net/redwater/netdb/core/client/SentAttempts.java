@@ -29,7 +29,7 @@ final class SentAttempts {
     private static final class SentAttempt {
         final Attempt attempt;
         Cancellable request = Cancellable.NONE;
-        long overdueMillis = Long.MAX_VALUE;
+        long overdueMillis;
 
         /** Whether it awaits a response or a relay's refusal. */
         boolean pending;
@@ -38,6 +38,7 @@ final class SentAttempts {
 
         SentAttempt(Attempt attempt) {
             this.attempt = attempt;
+            overdueMillis = attempt.startMillis();
         }
 
         /** Reusing a tunnel is worse than sharing a relay, and both are worse if it has not responded. */
@@ -55,6 +56,7 @@ final class SentAttempts {
     private final TunnelPool pool;
     private final MembershipView membership;
     private final List<SentAttempt> attempts = new ArrayList<>(2);
+    private final AttemptPipeline pipeline = new AttemptPipeline();
     private final List<Tunnel> respondingTunnels = new ArrayList<>(2);
 
     /** The pool's tunnels at the time of the latest attempt. A first attempt follows no loss, and needs none. */
@@ -67,6 +69,7 @@ final class SentAttempts {
 
     void addAttempt(Attempt attempt) {
         assert attempt.index() == attempts.size();
+        pipeline.addAttempt(attempt.pipelined());
         attempts.add(new SentAttempt(attempt));
         if (attempt.index() > 0) {
             knownTunnels = pool.getAllTunnels();
@@ -78,17 +81,39 @@ final class SentAttempts {
         Tunnel tunnel = attempt.tunnel();
         sent.pending = true;
         sent.overdueMillis = attempt.startMillis() + roundTripMillis + request.timeoutMillis() + OVERDUE_MARGIN_MILLIS;
-        sent.request = tunnel.send(request, response -> {
-            sent.pending = false;
-            sent.responded = !response.relayBusy();
-            // A tunnel without relays has no last relay to distrust, so each of its responses counts.
-            if (sent.responded
-                    && (!respondingTunnels.contains(tunnel)
-                            || tunnel.getRelayKeys().isEmpty())) {
-                respondingTunnels.add(tunnel);
-            }
-            callback.accept(response);
-        });
+        sent.request = tunnel.send(
+                request,
+                response -> pipeline.deliverResponse(attempt.index(), () -> {
+                    sent.pending = false;
+                    sent.responded = !response.relayBusy();
+                    // A tunnel without relays has no last relay to distrust, so each of its responses counts.
+                    if (sent.responded
+                            && (!respondingTunnels.contains(tunnel)
+                                    || tunnel.getRelayKeys().isEmpty())) {
+                        respondingTunnels.add(tunnel);
+                    }
+                    callback.accept(response);
+                }));
+    }
+
+    boolean hasPipelinedAttempt() {
+        return pipeline.hasNextAttempt();
+    }
+
+    /** Makes the first pipelined attempt the latest one. */
+    void awaitPipelinedAttempt() {
+        pipeline.awaitNextAttempt();
+    }
+
+    /** Returns an offered tunnel without an attempt, or null if there is none or the attempts in flight may already complete the weakest read. */
+    @Nullable
+    Tunnel selectPipelineTunnel() {
+        int expectedCount = respondingTunnels.size() + attempts.size() - pipeline.getAwaitedIndex();
+        return expectedCount < PoolKind.CLIENT.getTunnelCount()
+                ? selectTunnel(pool.getTunnels().stream()
+                        .filter(tunnel -> !hasUsed(tunnel))
+                        .toList())
+                : null;
     }
 
     void cancelRequests() {
@@ -100,7 +125,7 @@ final class SentAttempts {
     }
 
     boolean isLatest(Attempt attempt) {
-        return attempt.index() == attempts.size() - 1;
+        return attempt.index() == pipeline.getAwaitedIndex();
     }
 
     boolean isLatestPending() {
@@ -115,14 +140,21 @@ final class SentAttempts {
         return getLatest().attempt.startMillis();
     }
 
+    long countResponses() {
+        return attempts.stream().filter(sent -> sent.responded).count();
+    }
+
     int countRespondingTunnels() {
         return respondingTunnels.size();
     }
 
     /** A pool that is replacing tunnels keeps offering new ones, so the count of a full pool suffices too. */
     boolean haveAllTunnelsResponded() {
-        return respondingTunnels.size() >= PoolKind.CLIENT.getTunnelCount()
-                || respondingTunnels.containsAll(pool.getTunnels());
+        return hasFullPoolResponded() || respondingTunnels.containsAll(pool.getTunnels());
+    }
+
+    boolean hasFullPoolResponded() {
+        return respondingTunnels.size() >= PoolKind.CLIENT.getTunnelCount();
     }
 
     /** Returns when the latest attempt is overdue. Its last relay responds by then, whatever the floodfills do. */
@@ -133,7 +165,7 @@ final class SentAttempts {
     /** Returns when the first attempt since the latest response is overdue, so that a tunnel has lost it, or {@code Long.MAX_VALUE}. */
     long getLossMillis() {
         long lossMillis = Long.MAX_VALUE;
-        for (SentAttempt sent : attempts) {
+        for (SentAttempt sent : attempts.subList(0, pipeline.getAwaitedIndex() + 1)) {
             if (sent.responded) {
                 lossMillis = Long.MAX_VALUE;
             } else if (sent.pending) {
@@ -163,10 +195,14 @@ final class SentAttempts {
         List<Tunnel> candidates = afterLoss ? getCandidatesAfterLoss() : pool.getTunnels();
         List<Tunnel> preferredTunnels =
                 afterLoss ? List.of() : candidates.stream().filter(isPreferred).toList();
+        return selectTunnel(preferredTunnels.isEmpty() ? candidates : preferredTunnels);
+    }
+
+    private @Nullable Tunnel selectTunnel(List<Tunnel> candidates) {
         Tunnel selected = null;
         int selectedPenalty = Integer.MAX_VALUE;
         int selectedLoad = 0;
-        for (Tunnel tunnel : preferredTunnels.isEmpty() ? candidates : preferredTunnels) {
+        for (Tunnel tunnel : candidates) {
             int penalty = 0;
             for (SentAttempt sent : attempts) {
                 penalty += sent.getPenalty(tunnel) + (shareFloodfillFirstHop(sent.attempt.tunnel(), tunnel) ? 1 : 0);
@@ -203,8 +239,9 @@ final class SentAttempts {
         return roundTripMillis;
     }
 
+    /** A pipelined attempt becomes the latest only when its predecessor has ended. */
     private SentAttempt getLatest() {
-        return attempts.get(attempts.size() - 1);
+        return attempts.get(pipeline.getAwaitedIndex());
     }
 
     boolean hasUsed(Tunnel tunnel) {

@@ -33,7 +33,7 @@ class SentAttemptsTest {
 
         for (int index = 0; index < 4; index++) {
             assertThat(attempts.haveAllTunnelsResponded()).isFalse();
-            Attempt attempt = new Attempt(index, tunnels.get(index), 0, 0);
+            Attempt attempt = new Attempt(index, tunnels.get(index), 0, 0, false);
             attempts.addAttempt(attempt);
             attempts.sendRequest(attempt, request, 0, response -> {});
         }
@@ -48,7 +48,7 @@ class SentAttemptsTest {
         ReadyMembership membership = () -> FloodfillTable.of(List.of(new Floodfill(firstHop, 0)));
         SentAttempts attempts = new SentAttempts(new FixedPool(tunnels, tunnels), membership);
 
-        attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0));
+        attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0, false));
 
         assertThat(attempts.selectTunnel(false, candidate -> false)).isEqualTo(tunnels.get(2));
     }
@@ -65,7 +65,7 @@ class SentAttemptsTest {
         List<Tunnel> selectedTunnels = new ArrayList<>();
         for (int index = 0; index < 7; index++) {
             selectedTunnels.add(attempts.selectTunnel(true, candidate -> false));
-            attempts.addAttempt(new Attempt(index, selectedTunnels.get(index), 0, 0));
+            attempts.addAttempt(new Attempt(index, selectedTunnels.get(index), 0, 0, false));
         }
 
         assertThat(selectedTunnels).containsExactly(offered, withheld, silent, offered, withheld, offered, withheld);
