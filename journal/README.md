@@ -77,6 +77,7 @@ each decision; [docs](../docs) has the current ones.
 - [The congestion window on real sockets](overload-on-sockets.md)
 - [A crash of a tenth of 1,000 hosts](crash-at-full-load.md)
 - [Bursts of lookups, and the timeout of a call](lookup-bursts.md)
+- [A weak read pipelines its attempts](pipelined-attempts.md)
 - [Which hedges are worth their load](hedges.md)
 - [Every router knows the hot keys](hot-key-list.md)
 - [A router behind a slow path](slow-paths.md)
@@ -390,6 +391,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 510: lookups fail after the founders lose their disks (open)](bug-510-lookups-fail-after-erased-founders.md)
 - [Bug 521: a publish's lookup leaves its store too little time (open)](bug-521-lookup-leaves-too-little-time.md)
 - [Bug 522: a deferred store misses the save of a later version](bug-522-deferred-store-misses-a-later-save.md)
+- [Bug 542: a replica misses a store, and readers need a second attempt](bug-542-missed-store.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host (open)](bug-I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)

@@ -31,7 +31,7 @@ final class FanOut implements Cancellable {
         DRAINING,
         /** No further reply is needed. Attachments are awaited. */
         FETCHING,
-        /** The response has been sent. Targets that have not confirmed the upload get their one repetition. */
+        /** The response has been sent. Targets that have not confirmed the upload are asked again. */
         REPAIRING,
         CLOSED
     }
@@ -216,7 +216,7 @@ final class FanOut implements Cancellable {
             deadlineMillis = Math.min(deadlineMillis, silenceAtMillis);
         }
         if (state == State.REPAIRING) {
-            queries.repeatLateQueries(queries.getResolvedMask(), nowMillis);
+            queries.repairLateQueries(nowMillis);
             if (queries.getTimelyMask(nowMillis) == 0) {
                 close();
                 return;

@@ -44,6 +44,7 @@ final class QuerySender {
 
     private int sentMask;
     private int repeatedMask;
+    private int repairedMask;
     private int essentialCount;
     private IntPredicate extraQueryLimit = queryCount -> true;
     private Runnable transmissionListener = () -> {};
@@ -143,6 +144,17 @@ final class QuerySender {
                 transmitQuery(query, QueryDatagram.REPEATED_FLAG, null, nowMillis);
             }
         }
+    }
+
+    /**
+     * Repeats the late queries of an upload after its response, each up to twice. A repetition needs three datagrams, and a target
+     * that misses the upload costs readers a second attempt until its reconciliation (bug 542).
+     */
+    void repairLateQueries(long nowMillis) {
+        int repairMask = getUnresponsiveMask(nowMillis) & ~avoidedMask & ~repairedMask;
+        repairedMask |= repairMask;
+        repeatedMask &= ~repairMask;
+        repeatLateQueries(resolvedMask, nowMillis);
     }
 
     /** Returns the targets whose replies are awaited and not late. */

@@ -94,6 +94,25 @@ class UploadTest {
         assertThat(network.scheduler.getPendingTaskCount()).isZero();
     }
 
+    /** Bug 542. */
+    @Test
+    void targetThatMissesTheRepetitionTooGetsTheUpload() {
+        network.links.setFilter(datagram -> !datagram.destination()
+                        .equals(network.links.getCapturedDatagrams().get(0).destination())
+                || network.links.getCapturedDatagrams().stream()
+                                .filter(earlier -> earlier.destination().equals(datagram.destination()))
+                                .count()
+                        > 2);
+        Request store = new Request(
+                network.createTargets(8), List.of(new Request.CompletionRule(0xff, 6)), 0, record, false, 1200);
+
+        network.sendRelayed(store);
+        assertThat(receiverIndexes).hasSize(7);
+        network.scheduler.advanceTime(1200);
+
+        assertThat(receiverIndexes).hasSize(8);
+    }
+
     @Test
     void thinRelayUploadsOneCopyIfAllTargetsReplyWithinARound() {
         network.limitRelayBandwidth(32_000);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,8 +21,6 @@ class SybilMatrixTest {
 
     /** At the scenario's own rate, the sampling error of that ratio is 7%; see journal/sybil-defenses.md. */
     private static final int RATIO_LOOKUPS_PER_SECOND = 200;
-
-    private static final Attack ATTACK_OF_BUG_542 = new Attack(8, MisbehaviorMode.FORGE, SybilAge.FRESH, false);
 
     /** One cell of the matrix. Each has its own seed, and so its own network. */
     record Attack(int count, MisbehaviorMode mode, SybilAge age, boolean nextEpoch) {
@@ -43,6 +40,7 @@ class SybilMatrixTest {
         if (!Boolean.getBoolean("netdb.sybilMatrix.full")) {
             return List.of(
                     new Attack(60, MisbehaviorMode.MIXED, SybilAge.FRESH, false),
+                    new Attack(8, MisbehaviorMode.FORGE, SybilAge.FRESH, false),
                     new Attack(8, MisbehaviorMode.DROP, SybilAge.AGED, false),
                     new Attack(8, MisbehaviorMode.STALE, SybilAge.AGED, true),
                     new Attack(60, MisbehaviorMode.MIXED, SybilAge.AGED, false));
@@ -82,15 +80,9 @@ class SybilMatrixTest {
                 .returns(0L, AttackResult::staleCount);
         if (attack.age() != SybilAge.FRESH) {
             assertThat(result.p99Millis()).isLessThan(MAX_AGED_P99_MILLIS);
-        } else if (!attack.equals(ATTACK_OF_BUG_542)) {
+        } else {
             assertP99Ratio(attack);
         }
-    }
-
-    @Test
-    @KnownIssue(bug = "542", failure = "p99 beside fresh Sybils")
-    void forgingSybilsOnProbationLeaveTheP99() {
-        assertP99Ratio(ATTACK_OF_BUG_542);
     }
 
     private static void assertP99Ratio(Attack attack) {
