@@ -52,6 +52,10 @@ final class MembershipCluster {
 
     /** Creates the founders without starting them. */
     MembershipCluster(int founderCount) {
+        this(founderCount, PARAMETERS);
+    }
+
+    MembershipCluster(int founderCount, NetworkParameters parameters) {
         network = new InMemoryNetwork(SEED, new FastCryptoSuite());
         random = new SplittableRandom(~SEED);
         network.setDelayFunction(datagram -> 10
@@ -63,7 +67,7 @@ final class MembershipCluster {
             founders.add(new Floodfill(addRouter().getContact(), getWallMillis() - ageMillis));
         }
         List<Contact> seeds = founders.stream().limit(3).map(Floodfill::contact).toList();
-        definition = new NetworkDefinition(PARAMETERS, (key, wallTimeMillis) -> 0, founders, seeds);
+        definition = new NetworkDefinition(parameters, (key, wallTimeMillis) -> 0, founders, seeds);
     }
 
     /** Returns a cluster whose founders, followed by {@code plainRouterCount} other routers, are all ready. */

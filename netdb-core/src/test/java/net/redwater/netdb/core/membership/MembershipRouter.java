@@ -112,9 +112,13 @@ final class MembershipRouter {
 
     /** Stops the router and moves its disk to a host with another address. */
     void moveToNewHost() {
+        moveToHost(cluster.getNetwork().addHost());
+    }
+
+    void moveToHost(TestHost newHost) {
         crash();
         Map<byte[], byte[]> rows = getStoredRows();
-        host = cluster.getNetwork().addHost();
+        host = newHost;
         getStoredRows().putAll(rows);
     }
 

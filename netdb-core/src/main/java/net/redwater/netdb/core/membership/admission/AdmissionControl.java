@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.admission;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class AdmissionControl {
     private static final int MAX_DIRECT_PROBE_COUNT = 64;
     private static final int MAX_PROBE_COUNT_PER_SOURCE = 2;
     private static final int MAX_UNKNOWN_AGE_COUNT = 256;
+    private static final int MAX_DEFERRED_COUNT = 1024;
 
     private final MembershipContext context;
     private final AdmissionPolicy policy;
@@ -40,6 +42,9 @@ public final class AdmissionControl {
     /** A floodfill that has lost its disk knows no former member's age, but may need its records to catch up (R7). */
     private final Map<Long, Contact> unknownAgeContacts = new BoundedMap<>(MAX_UNKNOWN_AGE_COUNT);
 
+    /** The IDs of gossiped announcements that cannot win their slot, so that they are not fetched again. */
+    private final Set<Long> deferredMemberIds = Collections.newSetFromMap(new BoundedMap<>(MAX_DEFERRED_COUNT));
+
     public AdmissionControl(
             MembershipContext context, AdmissionPolicy policy, CandidateRegistry candidates, Prober prober) {
         this.context = context;
@@ -49,7 +54,9 @@ public final class AdmissionControl {
     }
 
     public boolean isKnown(long memberId) {
-        return probedMemberIds.contains(memberId) || candidates.findRecentAnnouncement(memberId) != null;
+        return probedMemberIds.contains(memberId)
+                || deferredMemberIds.contains(memberId)
+                || candidates.findRecentAnnouncement(memberId) != null;
     }
 
     /** Returns the announced contact at {@code position} that has answered a probe, whether or not it was admitted. */
@@ -69,6 +76,9 @@ public final class AdmissionControl {
         } else if (verdict != AdmissionVerdict.ADMITTED) {
             context.incrementCounter(
                     "membership_refused_announcements", "Announcements that were invalid or over a limit.");
+        }
+        if (verdict == AdmissionVerdict.DEFERRED && source == null) {
+            deferredMemberIds.add(announcement.memberId());
         }
         Contact contact = announcement.member().getContact();
         if (verdict == AdmissionVerdict.UNKNOWN_AGE
@@ -91,7 +101,7 @@ public final class AdmissionControl {
     }
 
     private void addCandidate(Announcement announcement) {
-        if (candidates.hasCapacityFor(announcement.member())) {
+        if (candidates.canWinSlot(announcement.member()) && candidates.hasCapacityFor(announcement.member())) {
             candidates.addCandidate(announcement);
         }
     }
@@ -105,6 +115,11 @@ public final class AdmissionControl {
         AdmissionVerdict verdict = policy.evaluateMember(announcement.member());
         if (verdict != AdmissionVerdict.PROBING) {
             return verdict;
+        }
+        // Gossip is exempt from the prediction, on which floodfills may differ.
+        if ((source != null && !candidates.isLikelyToWinSlot(announcement.member()))
+                || !candidates.canWinSlot(announcement.member())) {
+            return AdmissionVerdict.DEFERRED;
         }
         if (!hasProbeSlot(source) || !candidates.hasCapacityFor(announcement.member())) {
             return AdmissionVerdict.BUSY;

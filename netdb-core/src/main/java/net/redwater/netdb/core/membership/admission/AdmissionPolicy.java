@@ -33,7 +33,10 @@ public final class AdmissionPolicy {
     AdmissionVerdict evaluateMember(Member member) {
         Member listed = local.getRoster().findMember(member.getPosition());
         Member candidate = candidates.findMember(member.getPosition());
-        if (member.equals(candidate) || (candidate == null && member.equals(listed))) {
+        if (member.equals(candidate)) {
+            return candidates.holdsSlot(member) ? AdmissionVerdict.ADMITTED : AdmissionVerdict.DEFERRED;
+        }
+        if (candidate == null && member.equals(listed)) {
             return AdmissionVerdict.ADMITTED;
         }
         if (hasOtherKey(listed, member) || hasOtherKey(candidate, member)) {
@@ -59,8 +62,12 @@ public final class AdmissionPolicy {
                 return OptionalLong.of(Math.min(endMillis, known.activationMillis()));
             }
         }
-        boolean aboutNow = Math.abs(context.getWallMillis() - member.getOptInMillis()) <= getToleranceMillis();
-        return aboutNow ? OptionalLong.of(endMillis) : OptionalLong.empty();
+        return isOptInRecent(context, member) ? OptionalLong.of(endMillis) : OptionalLong.empty();
+    }
+
+    /** Returns whether anyone may claim the opt-in time of {@code member}, so that it has no age to lose. */
+    static boolean isOptInRecent(MembershipContext context, Member member) {
+        return Math.abs(context.getWallMillis() - member.getOptInMillis()) <= getToleranceMillis(context);
     }
 
     /** Returns the entries of {@code routerKey} whose times this floodfill has verified. */
@@ -80,13 +87,13 @@ public final class AdmissionPolicy {
         long wallMillis = context.getWallMillis();
         long latestMillis = Math.max(
                 SlotSchedule.roundUpToSlot(probationEndMillis),
-                SlotSchedule.getEarliestActivationMillis(wallMillis + getToleranceMillis()));
+                SlotSchedule.getEarliestActivationMillis(wallMillis + getToleranceMillis(context)));
         return activationMillis == SlotSchedule.roundDownToSlot(activationMillis)
                 && activationMillis >= Math.max(probationEndMillis, wallMillis)
                 && activationMillis <= latestMillis;
     }
 
-    private long getToleranceMillis() {
+    private static long getToleranceMillis(MembershipContext context) {
         return context.getParameters().maxClockSkewMillis() + 4 * SlotSchedule.GOSSIP_MILLIS;
     }
 

@@ -13,7 +13,9 @@ public enum AdmissionVerdict {
     /** The opt-in time is neither about now nor the one that the floodfill remembers. */
     UNKNOWN_AGE,
     /** The signature or the activation time is wrong, or another key holds the position. */
-    INVALID;
+    INVALID,
+    /** Other candidates have won the slot of the activation, so a later one must be announced. */
+    DEFERRED;
 
     private static final List<AdmissionVerdict> VALUES = List.of(values());
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -23,39 +24,50 @@ final class Announcer {
 
     private static final long MIN_RETRY_MILLIS = 2000;
     private static final long MAX_RETRY_MILLIS = 16_000;
-    private static final long RECHECK_MILLIS = Duration.ofMinutes(10).toMillis();
 
-    /** A poll of voters that lag by a slot can undo the replacement of an entry. Floodfills admit it again once its gossip has ended. */
-    private static final long REPLACEMENT_RECHECK_MILLIS = 2 * SlotSchedule.GOSSIP_MILLIS;
+    /**
+     * Checks of an admission start early, because a better ticket can displace it. A poll of voters that lag by a slot can also undo the
+     * replacement of an entry, which floodfills admit again once its gossip has ended.
+     */
+    private static final long MIN_RECHECK_MILLIS = 2 * SlotSchedule.GOSSIP_MILLIS;
+
+    private static final long MAX_RECHECK_MILLIS = Duration.ofMinutes(10).toMillis();
 
     /** Discarding an age cannot be undone, so one unlucky sample must not cause it. */
     private static final int MAX_AGE_REFUSAL_COUNT = 4;
+
+    /** Floodfills that defer an announcement may still admit it from gossip, so it is sent once more. */
+    private static final int MAX_DEFERRAL_COUNT = 2;
 
     private final MembershipContext context;
     private final LocalRoster local;
     private final Member member;
     private final byte[] payload;
     private final Backoff backoff;
-    private final Runnable ageRefusalListener;
+    private final long startMillis;
+    private final Runnable restartListener;
     private final Consumer<AdmissionVerdict> probeListener;
     private Cancellable pendingWork = Cancellable.NONE;
 
-    private int ageRefusalCount;
-    private boolean admitted;
+    /** The verdict of most of the latest sample, and how many samples in a row have had it. */
+    private AdmissionVerdict verdict = AdmissionVerdict.BUSY;
 
-    /** {@code ageRefusalListener} runs, and announcing ends, when the floodfills keep refusing the opt-in time. {@code probeListener} gets each majority for {@code PROBING} or {@code ADMITTED}. */
+    private int repeatCount;
+
+    /** {@code restartListener} runs, and announcing ends, when only a new probation can be admitted. {@code probeListener} gets each majority for {@code PROBING} or {@code ADMITTED}. */
     Announcer(
             MembershipContext context,
             LocalRoster local,
             Member member,
-            Runnable ageRefusalListener,
+            Runnable restartListener,
             Consumer<AdmissionVerdict> probeListener) {
         this.probeListener = probeListener;
         this.context = context;
         this.local = local;
         this.member = member;
         backoff = new Backoff(context.environment().random(), MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
-        this.ageRefusalListener = ageRefusalListener;
+        this.restartListener = restartListener;
+        startMillis = context.getMonotonicMillis();
         Announcement announcement =
                 Announcement.sign(context.getCrypto(), context.getParameters().networkId(), context.identity(), member);
         payload = MembershipMessage.ANNOUNCE
@@ -66,7 +78,7 @@ final class Announcer {
 
     /** Returns whether most of the latest sample had admitted the announcement. */
     boolean isAdmitted() {
-        return admitted;
+        return verdict == AdmissionVerdict.ADMITTED;
     }
 
     void sendAnnouncement() {
@@ -88,23 +100,46 @@ final class Announcer {
     }
 
     private void handleResponse(Response response) {
-        admitted = hasMajority(response, AdmissionVerdict.ADMITTED);
-        if (admitted || hasMajority(response, AdmissionVerdict.PROBING)) {
-            probeListener.accept(admitted ? AdmissionVerdict.ADMITTED : AdmissionVerdict.PROBING);
+        AdmissionVerdict majorityVerdict = Stream.of(AdmissionVerdict.values())
+                .filter(each -> hasMajority(response, each))
+                .findFirst()
+                .orElse(AdmissionVerdict.BUSY);
+        repeatCount = majorityVerdict == verdict ? repeatCount + 1 : 1;
+        verdict = majorityVerdict;
+        if (isAdmitted() || verdict == AdmissionVerdict.PROBING) {
+            probeListener.accept(verdict);
         }
-        ageRefusalCount = hasMajority(response, AdmissionVerdict.UNKNOWN_AGE) ? ageRefusalCount + 1 : 0;
-        if (ageRefusalCount == MAX_AGE_REFUSAL_COUNT) {
-            ageRefusalListener.run();
-            return;
+        if (needsNewProbation()) {
+            restartListener.run();
+        } else {
+            pendingWork = context.schedule(generateDelayMillis(), this::sendAnnouncement);
         }
-        long recheckMillis = member.hasSameTimes(local.getRoster().findMember(member.getKey()))
-                ? REPLACEMENT_RECHECK_MILLIS
-                : RECHECK_MILLIS;
-        pendingWork =
-                context.schedule(admitted ? recheckMillis : backoff.generateDelayMillis(), this::sendAnnouncement);
     }
 
-    private boolean hasMajority(Response response, AdmissionVerdict verdict) {
+    /** A deferred volunteer with an age to lose announces a later activation instead, once this one has been missed. */
+    private boolean needsNewProbation() {
+        return switch (verdict) {
+            case UNKNOWN_AGE -> repeatCount >= MAX_AGE_REFUSAL_COUNT;
+            case DEFERRED -> repeatCount >= MAX_DEFERRAL_COUNT && AdmissionPolicy.isOptInRecent(context, member);
+            default -> false;
+        };
+    }
+
+    private long generateDelayMillis() {
+        return switch (verdict) {
+            case ADMITTED ->
+                member.hasSameTimes(local.getRoster().findMember(member.getKey()))
+                        ? MIN_RECHECK_MILLIS
+                        : Math.min(
+                                MAX_RECHECK_MILLIS,
+                                Math.max(MIN_RECHECK_MILLIS, context.getMonotonicMillis() - startMillis));
+            case DEFERRED ->
+                SlotSchedule.SLOT_MILLIS + context.environment().random().nextLong(SlotSchedule.SLOT_MILLIS / 2);
+            default -> backoff.generateDelayMillis();
+        };
+    }
+
+    private static boolean hasMajority(Response response, AdmissionVerdict verdict) {
         long verdictCount = response.replies().stream()
                 .filter(reply -> Arrays.equals(reply.payload(), verdict.encode()))
                 .count();

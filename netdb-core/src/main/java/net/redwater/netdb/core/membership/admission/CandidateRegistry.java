@@ -6,11 +6,13 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.QueryClass;
@@ -18,18 +20,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The verified announcements that wait for their time to be listed: probations, returns and address changes. */
 public final class CandidateRegistry {
-    private static final int MAX_COUNT = 8192;
-    private static final int MAX_COUNT_PER_PREFIX = 8;
+    private static final int MAX_COUNT = Roster.MAX_MEMBER_COUNT;
 
     /** How long an admission is gossiped, and the least time between two announcements of one router. */
     private static final long GOSSIP_DURATION_MILLIS = 2 * SlotSchedule.GOSSIP_MILLIS;
 
     private static final long MAX_LISTING_SILENCE_MILLIS = 60_000;
     private static final long LISTING_PROBE_LEAD_MILLIS = 2 * SlotSchedule.SLOT_MILLIS;
-    private static final long ROUTINE_PROBE_INTERVAL_MILLIS =
+    private static final long MIN_ROUTINE_PROBE_INTERVAL_MILLIS =
             Duration.ofMinutes(30).toMillis();
+
+    /** The interval grows with the number of candidates, so that their routine probes take at most 4 queries a second. */
+    private static final long ROUTINE_PROBE_SPACING_MILLIS = 250;
+
     private static final int MAX_ROUTINE_FAILURE_COUNT = 3;
     private static final int MAX_WAITING_PROBE_COUNT = 256;
+
+    private enum State {
+        /** It waits for its slot, or for a later announcement if it has missed or lost that slot. */
+        WAITING,
+        /** The roster has had it. It is kept only to be gossiped. */
+        LISTED
+    }
 
     /** Times are monotonic. */
     private static final class Candidate {
@@ -38,7 +50,7 @@ public final class CandidateRegistry {
         long replyMillis;
         long probeMillis;
         int failureCount;
-        boolean listed;
+        State state = State.WAITING;
 
         Candidate(Announcement announcement, long admissionMillis) {
             this.announcement = announcement;
@@ -53,15 +65,29 @@ public final class CandidateRegistry {
     }
 
     private final MembershipContext context;
+    private final LocalRoster local;
+    private final FormerMembers formerMembers;
     private final MembershipStore store;
     private final Prober prober;
+    private final SlotLottery lottery = new SlotLottery();
+    private final PrefixQuota quota = new PrefixQuota();
     private final Map<Long, Candidate> byPosition = new LinkedHashMap<>();
 
     /** The candidates that are still gossiped, by member ID. */
     private final Map<Long, Candidate> recentCandidates = new LinkedHashMap<>();
 
-    public CandidateRegistry(MembershipContext context, MembershipStore store, Prober prober) {
+    /** The roster whose members {@code quota} has counted in this slot, or null. */
+    private @Nullable Roster countedRoster;
+
+    public CandidateRegistry(
+            MembershipContext context,
+            LocalRoster local,
+            FormerMembers formerMembers,
+            MembershipStore store,
+            Prober prober) {
         this.context = context;
+        this.local = local;
+        this.formerMembers = formerMembers;
         this.store = store;
         this.prober = prober;
     }
@@ -70,7 +96,7 @@ public final class CandidateRegistry {
         long admissionMillis = context.getMonotonicMillis() - MAX_LISTING_SILENCE_MILLIS;
         for (Announcement announcement : store.load(
                 MembershipStore.RowKind.CANDIDATE, bytes -> Announcement.decode(context.getCrypto(), bytes))) {
-            byPosition.put(announcement.member().getPosition(), new Candidate(announcement, admissionMillis));
+            indexCandidate(new Candidate(announcement, admissionMillis));
         }
     }
 
@@ -83,19 +109,35 @@ public final class CandidateRegistry {
         if (!context.getParameters().addressPrefixRules()) {
             return true;
         }
-        long prefix = member.getContact().endpoint().getAddressPrefix();
-        long prefixCount = byPosition.values().stream()
-                .map(candidate -> candidate.getMember().getContact())
-                .filter(other -> other.getPosition() != member.getPosition()
-                        && other.endpoint().getAddressPrefix() == prefix)
-                .count();
-        return prefixCount < MAX_COUNT_PER_PREFIX;
+        if (!local.getRoster().equals(countedRoster)) {
+            countedRoster = local.getRoster();
+            quota.setMembers(Stream.of(
+                            countedRoster.getMembers().stream(),
+                            formerMembers.streamMembers(),
+                            context.getFounders().getMembers().stream()
+                                    .filter(founder -> local.getRoster().findMember(founder.getKey()) == null))
+                    .flatMap(members -> members));
+        }
+        return quota.hasCapacityFor(member, local.getTable().size());
+    }
+
+    /** Returns whether {@code member} has won the slot of its activation so far, or needs none. */
+    boolean holdsSlot(Member member) {
+        return isListed(member) || lottery.isWinner(member.activationMillis(), member.getPosition());
+    }
+
+    boolean canWinSlot(Member member) {
+        return isListed(member) || lottery.canWin(createTicket(member));
+    }
+
+    boolean isLikelyToWinSlot(Member member) {
+        return holdsSlot(member) || lottery.isLikelyToWin(createTicket(member));
     }
 
     void addCandidate(Announcement verified) {
         Announcement announcement = context.cache().internAnnouncement(context.getCrypto(), verified);
         Candidate candidate = new Candidate(announcement, context.getMonotonicMillis());
-        byPosition.put(announcement.member().getPosition(), candidate);
+        indexCandidate(candidate);
         recentCandidates.put(announcement.memberId(), candidate);
         store.put(MembershipStore.RowKind.CANDIDATE, announcement.member().getPosition(), announcement.encoding());
     }
@@ -118,7 +160,7 @@ public final class CandidateRegistry {
                 .values()
                 .removeIf(candidate -> nowMillis - candidate.admissionMillis > 2 * GOSSIP_DURATION_MILLIS);
         return recentCandidates.values().stream()
-                .filter(this::isRecent)
+                .filter(candidate -> isRecent(candidate) && holdsSlot(candidate.getMember()))
                 .map(candidate -> candidate.announcement.memberId())
                 .toList();
     }
@@ -132,31 +174,41 @@ public final class CandidateRegistry {
         List<Member> members = new ArrayList<>();
         for (Candidate candidate : byPosition.values()) {
             Member member = candidate.getMember();
-            if (isListable(candidate, roster, slotMillis)
-                    && (admitsMembers || member.hasSameTimes(roster.findMember(member.getKey())))
+            if (isListable(candidate, slotMillis)
+                    && (admitsMembers || isListed(member))
                     && context.getMonotonicMillis() - candidate.replyMillis < MAX_LISTING_SILENCE_MILLIS
                     && roster.size() + members.size() < Roster.MAX_MEMBER_COUNT) {
-                candidate.listed = true;
+                candidate.state = State.LISTED;
                 members.add(member);
             }
         }
         return members;
     }
 
-    /** Drops the candidates that are listed or long silent, and probes those that are due. Runs once per slot. */
+    /** Drops the candidates that are listed, long silent or displaced at once, and probes those that are due. Runs once per slot. */
     public void reviewCandidates(Roster roster, long slotMillis) {
         long nowMillis = context.getMonotonicMillis();
+        long routineIntervalMillis =
+                Math.max(MIN_ROUTINE_PROBE_INTERVAL_MILLIS, byPosition.size() * ROUTINE_PROBE_SPACING_MILLIS);
+        countedRoster = null;
+        lottery.removeSlotsBefore(slotMillis - SlotSchedule.MAX_READ_LAG_MILLIS);
         List<Candidate> dueCandidates = new ArrayList<>();
         for (Iterator<Candidate> iterator = byPosition.values().iterator(); iterator.hasNext(); ) {
             Candidate candidate = iterator.next();
             long position = candidate.getMember().getPosition();
-            candidate.listed |= candidate.getMember().equals(roster.findMember(position));
-            boolean listingNear = isListable(candidate, roster, slotMillis + LISTING_PROBE_LEAD_MILLIS);
+            if (candidate.getMember().equals(roster.findMember(position))) {
+                candidate.state = State.LISTED;
+            } else if (candidate.getMember().activationMillis() > slotMillis && !holdsSlot(candidate.getMember())) {
+                // A clock that was ahead has removed the slot.
+                lottery.addTicket(createTicket(candidate.getMember()));
+            }
+            boolean listingNear = isListable(candidate, slotMillis + LISTING_PROBE_LEAD_MILLIS);
             boolean probeDue = listingNear
                     ? nowMillis - candidate.replyMillis >= MAX_LISTING_SILENCE_MILLIS / 2
-                    : nowMillis - candidate.probeMillis >= ROUTINE_PROBE_INTERVAL_MILLIS;
-            if (candidate.listed ? !isRecent(candidate) : isAbandoned(candidate)) {
+                    : nowMillis - candidate.probeMillis >= routineIntervalMillis;
+            if (isObsolete(candidate)) {
                 iterator.remove();
+                quota.removeCandidate(candidate.getMember());
                 store.delete(MembershipStore.RowKind.CANDIDATE, position);
             } else if (probeDue
                     && dueCandidates.size() + context.channel().countWaitingQueries(QueryClass.CANDIDATE)
@@ -172,6 +224,30 @@ public final class CandidateRegistry {
                 this::recordProbe);
     }
 
+    private void indexCandidate(Candidate candidate) {
+        Member member = candidate.getMember();
+        Candidate previous = byPosition.put(member.getPosition(), candidate);
+        if (previous != null) {
+            quota.removeCandidate(previous.getMember());
+        }
+        quota.addCandidate(member);
+        if (!isListed(member)) {
+            lottery.addTicket(createTicket(member));
+        }
+    }
+
+    /** Without prefix rules, every key counts as a prefix of its own. */
+    private SlotLottery.Ticket createTicket(Member member) {
+        long prefix =
+                context.getParameters().addressPrefixRules() ? PrefixQuota.getPrefix(member) : member.getPosition();
+        return SlotLottery.Ticket.create(context.getCrypto(), member.activationMillis(), prefix, member.getPosition());
+    }
+
+    /** Returns whether the roster has {@code member}, perhaps with another address or other extensions. */
+    private boolean isListed(Member member) {
+        return member.hasSameTimes(local.getRoster().findMember(member.getKey()));
+    }
+
     private void recordProbe(Candidate candidate, Prober.Result result) {
         if (result.confirmsEntry(candidate.announcement)) {
             candidate.replyMillis = context.getMonotonicMillis();
@@ -182,18 +258,29 @@ public final class CandidateRegistry {
     }
 
     /** A candidate that has missed its listing must sign a new activation time, because routers need notice of it (R8, R15). */
-    private boolean isListable(Candidate candidate, Roster roster, long slotMillis) {
+    private boolean isListable(Candidate candidate, long slotMillis) {
         Member member = candidate.getMember();
-        return !candidate.listed
+        return candidate.state == State.WAITING
                 && member.activationMillis() - SlotSchedule.LISTING_LEAD_MILLIS <= slotMillis
-                && (slotMillis <= member.activationMillis() - SlotSchedule.MIN_LISTING_LEAD_MILLIS
-                        || member.hasSameTimes(roster.findMember(member.getKey())));
+                && ((slotMillis <= member.activationMillis() - SlotSchedule.MIN_LISTING_LEAD_MILLIS
+                                && holdsSlot(member))
+                        || isListed(member));
+    }
+
+    /** A candidate that loses its slot later stays, because it has an age to keep. */
+    private boolean isObsolete(Candidate candidate) {
+        Member member = candidate.getMember();
+        return switch (candidate.state) {
+            case WAITING ->
+                isAbandoned(candidate) || (AdmissionPolicy.isOptInRecent(context, member) && !holdsSlot(member));
+            case LISTED -> !isRecent(candidate);
+        };
     }
 
     private boolean isAbandoned(Candidate candidate) {
         return candidate.failureCount >= MAX_ROUTINE_FAILURE_COUNT
                 && context.getMonotonicMillis() - candidate.replyMillis
-                        >= MAX_ROUTINE_FAILURE_COUNT * ROUTINE_PROBE_INTERVAL_MILLIS;
+                        >= MAX_ROUTINE_FAILURE_COUNT * MIN_ROUTINE_PROBE_INTERVAL_MILLIS;
     }
 
     private boolean isRecent(Candidate candidate) {

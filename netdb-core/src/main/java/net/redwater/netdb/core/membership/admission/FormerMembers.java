@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -87,6 +88,11 @@ public final class FormerMembers {
         }
         reader.requireEnd();
         return page;
+    }
+
+    Stream<Member> streamMembers() {
+        evictOldest();
+        return byPosition.values().stream().map(FormerMember::member);
     }
 
     void addIfAbsent(FormerMember former) {

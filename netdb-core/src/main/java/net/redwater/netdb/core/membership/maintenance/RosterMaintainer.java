@@ -128,7 +128,7 @@ public final class RosterMaintainer {
         partitionRecovery = new PartitionRecovery(context, prober);
         formerMembers = new FormerMembers(context, store);
         formerMemberDownload = new FormerMemberDownload(context, local, formerMembers, enrollment);
-        candidates = new CandidateRegistry(context, store, prober);
+        candidates = new CandidateRegistry(context, local, formerMembers, store, prober);
         admission = new AdmissionControl(
                 context, new AdmissionPolicy(context, local, candidates, formerMembers), candidates, prober);
         gossip = new GossipExchange(context, candidates, admission, departures);
