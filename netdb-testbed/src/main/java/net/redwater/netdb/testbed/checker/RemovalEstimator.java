@@ -30,6 +30,7 @@ final class RemovalEstimator {
 
     private final List<RouterTimeline> floodfills;
     private final AdmissionDelay readmissionDelay;
+    private final SlotContention contention;
     private final ObservedRemovals observedRemovals;
 
     /** The periods, in order, in which a third of the floodfills are silent, so that removals may be blocked. */
@@ -51,6 +52,7 @@ final class RemovalEstimator {
     RemovalEstimator(List<RouterTimeline> routers, AdmissionDelay readmissionDelay, RemovalLog removalLog) {
         this.readmissionDelay = readmissionDelay;
         floodfills = routers.stream().filter(RouterTimeline::isFloodfill).toList();
+        contention = new SlotContention(floodfills.stream().flatMapToLong(this::streamEarliestAdmissions));
         observedRemovals = new ObservedRemovals(
                 floodfills, floodfills.size() > MAX_SMALL_TABLE_SIZE ? removalLog : new RemovalLog());
         long[] bounds = floodfills.stream()
@@ -73,7 +75,24 @@ final class RemovalEstimator {
                 ? planned
                 : new Period(
                         planned.fromMicros(),
-                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, splitOutages));
+                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, splitOutages) + contention.getMaxDelayMicros(planned.fromMicros()));
+    }
+
+    /** A volunteer that loses a slot opts in anew. */
+    Period estimateOptIn(RouterTimeline router) {
+        Period planned = router.admission();
+        long delayMicros = planned.fromMicros() == planned.untilMicros() ? 0 : contention.getMaxDelayMicros(planned.fromMicros());
+        return new Period(router.optIn().fromMicros(), router.optIn().untilMicros() + delayMicros);
+    }
+
+    private LongStream streamEarliestAdmissions(RouterTimeline router) {
+        Stream<Period> readmissions = router.listOutages().stream()
+                .filter(outage -> outage.untilMicros() < FaultInterval.NEVER
+                        && outage.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS <= outage.untilMicros())
+                .map(outage -> readmissionDelay.boundAdmission(outage.untilMicros() - FaultInterval.RECOVERY_MICROS, List.of()));
+        return Stream.concat(Stream.of(router.admission()), readmissions)
+                .filter(admission -> admission.fromMicros() < admission.untilMicros())
+                .mapToLong(Period::fromMicros);
     }
 
     Removals estimateRemovals(RouterTimeline router) {
@@ -100,7 +119,7 @@ final class RemovalEstimator {
                         router.admission().untilMicros() <= outage.fromMicros()
                                 ? Math.max(earliestMicros, Math.min(firstMicros, latestMicros))
                                 : earliestMicros,
-                        readmission.untilMicros()));
+                        readmission.untilMicros() + contention.getMaxDelayMicros(readmission.fromMicros())));
                 if (latestMicros < outage.untilMicros()) {
                     certain.add(new Period(latestMicros, readmission.fromMicros()));
                 }

@@ -16,6 +16,10 @@ record RouterTimeline(
         this(index, position, optIn, admission, faults, Removals.NONE);
     }
 
+    RouterTimeline withOptIn(Period newOptIn) {
+        return new RouterTimeline(index, position, newOptIn, admission, faults, removals);
+    }
+
     RouterTimeline withAdmission(Period newAdmission) {
         return new RouterTimeline(index, position, optIn, newAdmission, faults, removals);
     }
