@@ -8,7 +8,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * The constants that all routers of a network share.
  *
  * @param maxClockSkewMillis the largest tolerated difference between two routers' clocks
- * @param addressPrefixRules whether relays of a tunnel and floodfill candidates are limited per address prefix
+ * @param addressPrefixRules whether relays of a tunnel and floodfills are limited per address prefix
  */
 public record NetworkParameters(
         long networkId,

@@ -78,7 +78,9 @@ class RosterBackupTest {
     @Test
     void excerptOfALargeRosterLeadsToTheWholeRoster() {
         IntStream.range(9, 70).forEach(index -> cluster.addRouter().start());
-        admitVolunteers(3, 70);
+        admitVolunteers(3, 30);
+        admitVolunteers(30, 50);
+        admitVolunteers(50, 70);
 
         eraseFounders();
 

@@ -39,7 +39,8 @@ final class GroundTruth {
         this.clockBounds = clockBounds;
         estimator = new RemovalEstimator(routers, readmissionDelay, publishes.removals());
         this.routers = routers.stream()
-                .map(router -> router.withAdmission(estimator.estimateAdmission(router)).withOptIn(estimator.estimateOptIn(router))
+                .map(router -> router.withAdmission(estimator.estimateAdmission(router))
+                        .withOptIn(estimator.estimateOptIn(router))
                         .withRemovals(estimator.estimateRemovals(router)))
                 .toList();
         this.keySpace = keySpace;

@@ -75,13 +75,15 @@ final class RemovalEstimator {
                 ? planned
                 : new Period(
                         planned.fromMicros(),
-                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, splitOutages) + contention.getMaxDelayMicros(planned.fromMicros()));
+                        Period.findEndOfWait(planned.untilMicros() - waitMicros, waitMicros, splitOutages)
+                                + contention.getMaxDelayMicros(planned.fromMicros()));
     }
 
     /** A volunteer that loses a slot opts in anew. */
     Period estimateOptIn(RouterTimeline router) {
         Period planned = router.admission();
-        long delayMicros = planned.fromMicros() == planned.untilMicros() ? 0 : contention.getMaxDelayMicros(planned.fromMicros());
+        long delayMicros =
+                planned.fromMicros() == planned.untilMicros() ? 0 : contention.getMaxDelayMicros(planned.fromMicros());
         return new Period(router.optIn().fromMicros(), router.optIn().untilMicros() + delayMicros);
     }
 
@@ -89,7 +91,8 @@ final class RemovalEstimator {
         Stream<Period> readmissions = router.listOutages().stream()
                 .filter(outage -> outage.untilMicros() < FaultInterval.NEVER
                         && outage.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS <= outage.untilMicros())
-                .map(outage -> readmissionDelay.boundAdmission(outage.untilMicros() - FaultInterval.RECOVERY_MICROS, List.of()));
+                .map(outage -> readmissionDelay.boundAdmission(
+                        outage.untilMicros() - FaultInterval.RECOVERY_MICROS, List.of()));
         return Stream.concat(Stream.of(router.admission()), readmissions)
                 .filter(admission -> admission.fromMicros() < admission.untilMicros())
                 .mapToLong(Period::fromMicros);

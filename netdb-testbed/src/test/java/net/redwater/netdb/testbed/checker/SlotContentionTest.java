@@ -10,14 +10,16 @@ class SlotContentionTest {
 
     @Test
     void admissionsThatFitTheirSlotsHaveNoDelay() {
-        assertThat(new SlotContention(LongStream.generate(() -> 0).limit(32)).getMaxDelayMicros(0)).isZero();
+        assertThat(new SlotContention(LongStream.generate(() -> 0).limit(32)).getMaxDelayMicros(0))
+                .isZero();
         SlotContention steady = new SlotContention(LongStream.range(0, 3000).map(index -> index * SECOND_MICROS / 3));
         assertThat(steady.getMaxDelayMicros(900 * SECOND_MICROS)).isZero();
     }
 
     @Test
     void massJoinDelaysOnlyTheAdmissionsUntilItsEnd() {
-        SlotContention contention = new SlotContention(LongStream.generate(() -> 0).limit(320));
+        SlotContention contention =
+                new SlotContention(LongStream.generate(() -> 0).limit(320));
 
         assertThat(contention.getMaxDelayMicros(0)).isEqualTo(180 * SECOND_MICROS);
         assertThat(contention.getMaxDelayMicros(-1)).isZero();

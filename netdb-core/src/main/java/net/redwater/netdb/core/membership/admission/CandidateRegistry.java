@@ -230,7 +230,9 @@ public final class CandidateRegistry {
         if (previous != null) {
             quota.removeCandidate(previous.getMember());
         }
-        quota.addCandidate(member);
+        if (context.getParameters().addressPrefixRules()) {
+            quota.addCandidate(member);
+        }
         if (!isListed(member)) {
             lottery.addTicket(createTicket(member));
         }
