@@ -56,6 +56,16 @@ final class CatchUpRules {
     }
 
     /**
+     * Returns whether the gap for {@code previous} starts when its lost members stopped acknowledging, instead of at their removal: the
+     * others have made no save since.
+     *
+     * @param isLost whether a majority has just removed a floodfill after the loss timeout (R15)
+     */
+    static boolean startsAtLoss(ReplicaGroups previous, Predicate<Contact> isLost) {
+        return previous.getMembers().stream().anyMatch(isLost) && !QuorumPolicy.isSave(previous, isLost.negate());
+    }
+
+    /**
      * Returns whether a replica has everything that it may have lacked when a gap opened: it has read one of {@code sources},
      * or has copied what is left on every disk that may hold such a version.
      *

@@ -71,12 +71,14 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
             boolean mustWait = !isKnown
                     && CatchUpRules.mustAwaitPublishers(
                             previous, next, member -> nextTable.contains(member.routerKey()));
+            long saveFreeMillis = isUniform && isPreviousReadable ? placement.getSaveFreeMillis(previous) : 0;
+            long waitMillis = mustWait ? SlotSchedule.MAX_WRITE_LAG_MILLIS + StoreQuery.ATTEMPT_MILLIS : 0;
             Gap gap = new Gap(
                     region,
                     groupMask,
                     groupsShrank ? next.closest().size() : ReplicaGroups.GROUP_SIZE,
                     Gap.Cause.TABLE_CHANGE,
-                    minStartMillis + (mustWait ? SlotSchedule.MAX_WRITE_LAG_MILLIS + StoreQuery.ATTEMPT_MILLIS : 0),
+                    minStartMillis + waitMillis - saveFreeMillis,
                     isPreviousReadable ? List.of(previous) : List.of(),
                     isPreviousReadable ? Set.of() : new LinkedHashSet<>(Gap.getPositions(previous)));
             gaps.add(isUniform ? addCurrentGroups(gap, region) : gap.withoutSources(region));

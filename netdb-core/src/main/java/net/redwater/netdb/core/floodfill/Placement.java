@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -116,6 +117,14 @@ final class Placement {
                 && nextTable.findMissingIn(previousTable).stream()
                         .map(member -> member.contact().routerKey())
                         .noneMatch(key -> earlierTables.stream().anyMatch(table -> table.contains(key)));
+    }
+
+    /** Returns for how long no version has been saved in {@code previous}, because of members that have just been removed as lost. */
+    long getSaveFreeMillis(ReplicaGroups previous) {
+        ToLongFunction<Contact> getMillis = member -> membership.getSaveFreeMillis(member.getPosition());
+        return CatchUpRules.startsAtLoss(previous, member -> getMillis.applyAsLong(member) > 0)
+                ? previous.getMembers().stream().mapToLong(getMillis).max().orElseThrow()
+                : 0;
     }
 
     boolean isTableExpired() {

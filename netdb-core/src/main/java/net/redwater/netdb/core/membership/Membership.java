@@ -396,6 +396,13 @@ public final class Membership implements MembershipView, RequestHandler {
     }
 
     @Override
+    public long getSaveFreeMillis(long position) {
+        return maintainer != null && maintainer.isJustLost(position)
+                ? MajorityLease.getSaveFreeMillis(context.getParameters())
+                : 0;
+    }
+
+    @Override
     public int getRosterRestoreCount() {
         return local.getRestoreCount();
     }

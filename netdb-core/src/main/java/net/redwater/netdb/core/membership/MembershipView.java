@@ -60,6 +60,11 @@ public interface MembershipView {
         return getTable();
     }
 
+    /** Returns for how long no save has counted the floodfill at {@code position}, if it has just been removed with a lost third (R15), or else 0. */
+    default long getSaveFreeMillis(long position) {
+        return 0;
+    }
+
     /** Returns whether the network is split, and the floodfill at {@code position} may be on the other side. */
     default boolean mayBeSeparated(long position) {
         return false;

@@ -133,6 +133,7 @@ class MembershipFormatTest {
                 new HotKeyList(Map.of((int) first & ~7, (int) second & 7)),
                 first + second,
                 !flag,
+                first % 3 == 0,
                 flag ? GrowthMemory.RECOVERED : GrowthMemory.ONLY_FOUNDERS,
                 flag ? millis : 0,
                 millis % 2 == 0 ? SplitState.NOT_SPLIT : millis);

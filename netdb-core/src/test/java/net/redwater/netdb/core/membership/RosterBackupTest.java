@@ -272,6 +272,26 @@ class RosterBackupTest {
                 .noneMatch(founder -> founder.getMembership().isWritable());
     }
 
+    @Test
+    void foundersThatAreRestoredToBeforeTheGrowthGiveANewRouterNoOldTable() {
+        cluster.advanceTime(5000);
+        List<Runnable> restores =
+                founders.stream().map(MembershipRouter::takeSnapshot).toList();
+        admitVolunteers(3, 9);
+        cluster.advanceTime(10_000);
+        MembershipRouter newRouter = cluster.addRouter();
+        cluster.partition(cluster.getRouters(3, 9));
+        restores.forEach(Runnable::run);
+        founders.forEach(MembershipRouter::restart);
+
+        newRouter.start();
+        cluster.advanceTime(2000);
+        cluster.healPartition();
+
+        cluster.waitUntil(() -> newRouter.getMembership().isReadable(), 30_000);
+        assertThat(newRouter.getFloodfills()).hasSize(9);
+    }
+
     private void restoreFoundersBetweenGrowthsBehindAPartition() {
         admitVolunteers(3, 4);
         cluster.advanceTime(5000);

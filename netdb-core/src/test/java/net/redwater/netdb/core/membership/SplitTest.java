@@ -8,6 +8,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
@@ -62,6 +63,35 @@ class SplitTest {
 
         cluster.healPartition();
         cluster.waitForAgreement(founderCount, MembershipCluster.RETURN_MILLIS + 60_000);
+    }
+
+    @Test
+    void minorityOnlyAnswersInTheSecondHalfOfItsLease() {
+        MembershipCluster cluster = MembershipCluster.start(20, 0);
+        cluster.advanceTime(60_000);
+        List<MembershipRouter> minority = cluster.getRouters(0, 9);
+        cluster.partition(minority);
+
+        cluster.advanceTime(
+                MembershipCluster.LOSS_TIMEOUT_MILLIS - MajorityLease.getSaveFreeMillis(MembershipCluster.PARAMETERS));
+
+        assertThat(cluster.getRunningRouters()).allSatisfy(router -> {
+            assertThat(router.getMembership().mayAnswer()).isTrue();
+            assertThat(router.getMembership().isRemovalUnsettled()).isEqualTo(minority.contains(router));
+        });
+    }
+
+    @Test
+    void floodfillsThatRestartInTheSecondHalfOfTheirLeasesAcknowledgeAsSoonAsOthers() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        cluster.advanceTime(60_000);
+        List<MembershipRouter> floodfills = cluster.getRunningRouters();
+        floodfills.forEach(MembershipRouter::crash);
+        cluster.advanceTime(MembershipCluster.LIFETIME_MILLIS * 2 / 3);
+
+        floodfills.forEach(MembershipRouter::restart);
+
+        cluster.waitUntilAll(router -> !router.getMembership().isRemovalUnsettled(), 7000);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -203,6 +204,25 @@ class CatchUpTest {
         network.advanceTime(network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE));
 
         assertThat(reader.lookup(routerKey)).isInstanceOf(OperationResult.Unavailable.class);
+        ServiceRecord body = network.createRecord();
+        assertThat(network.awaitResult(callback ->
+                        publisher.getPublisher(service).publishService(body, ReaderPolicy.KEEP_RESTRICTION, callback)))
+                .isInstanceOf(OperationResult.Saved.class);
+        assertFound(reader, service, body);
+    }
+
+    @Test
+    void serviceWhoseReplicasAreLostWithAThirdIsSavedWithin23Minutes() {
+        startNetwork(33);
+        List<SimulatedRouter> lost = Stream.concat(getReplicas().stream(), floodfills.stream())
+                .distinct()
+                .limit(14)
+                .toList();
+        assertSaved(publisher, service, network.createRecord());
+
+        lost.forEach(SimulatedRouter::crash);
+        network.advanceTime(23 * 60_000);
+
         ServiceRecord body = network.createRecord();
         assertThat(network.awaitResult(callback ->
                         publisher.getPublisher(service).publishService(body, ReaderPolicy.KEEP_RESTRICTION, callback)))

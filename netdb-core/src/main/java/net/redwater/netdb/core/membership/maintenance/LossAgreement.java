@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.RemovalSchedule;
@@ -17,7 +19,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 
 /**
- * Makes the removal of a lost third depend on more than half of the table having lost the same members (R15). Reaching more than
+ * Makes the removal of a lost third depend on more than half of the voters having lost the same members (R15). Reaching more than
  * half is not enough, because a floodfill that reaches both sides of a split counts for both.
  */
 final class LossAgreement {
@@ -29,6 +31,8 @@ final class LossAgreement {
     private final UnaryOperator<FloodfillTable> tableReducer;
 
     private Set<Member> agreedMembers = Set.of();
+    private Set<Long> removedPositions = Set.of();
+    private long removalMillis;
     private long nextCountMillis = Long.MIN_VALUE;
 
     /**
@@ -54,7 +58,17 @@ final class LossAgreement {
         if (members.isEmpty() && !lostMembers.isEmpty() && context.getMonotonicMillis() >= nextCountMillis) {
             countAgreements(lostMembers, table);
         }
+        if (!members.isEmpty()) {
+            removedPositions = members.stream().map(Member::getPosition).collect(Collectors.toSet());
+            removalMillis = context.getMonotonicMillis();
+        }
         return members;
+    }
+
+    /** Returns whether the member at {@code position} was taken for removal so recently that it cannot have served again. */
+    boolean isJustLost(long position) {
+        return removedPositions.contains(position)
+                && context.getMonotonicMillis() - removalMillis < SlotSchedule.SLOT_MILLIS;
     }
 
     void handleRequest(IncomingRequest request, ByteReader reader) {

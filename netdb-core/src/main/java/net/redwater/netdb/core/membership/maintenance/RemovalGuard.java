@@ -8,22 +8,32 @@ import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.TableReachability;
 
 /**
- * Allows removals while more than two thirds of the floodfills are reachable, or once more than half have been for so long that
+ * Allows removals while more than two thirds of the voters are reachable, or once more than half have been for so long that
  * the rest have stopped answering (R15). So at most one side of a partition removes the other.
  */
 final class RemovalGuard {
     private static final long MAX_REPLY_AGE_MILLIS = 120_000;
     private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
+    private enum State {
+        /** A third of the voters are silent, or no poll has confirmed the table. */
+        BLOCKED,
+        /** Removals are only prepared: with many members silent, some floodfill has always drawn a sample of them. */
+        ISOLATED,
+        OPEN
+    }
+
     private final MembershipContext context;
     private final MembershipStore store;
     private final Prober prober;
-    private boolean open;
+    private State state = State.BLOCKED;
+
+    /** The latest monotonic times at which the state was not {@code OPEN}, was {@code BLOCKED}, and at which a removal was held. */
     private long closedMillis;
-    private boolean preparationAllowed;
-    private long preparationClosedMillis;
-    private boolean held;
+
+    private long blockedMillis;
     private long heldMillis;
+    private boolean held;
 
     /** In running time, because a clock step that passes for a suspend ages no record. */
     private long lossStartMillis;
@@ -59,7 +69,7 @@ final class RemovalGuard {
 
     void resetTimes() {
         closedMillis = context.getMonotonicMillis();
-        preparationClosedMillis = closedMillis;
+        blockedMillis = closedMillis;
         heldMillis = closedMillis;
         lossStartMillis = context.clock().getRunningMillis();
     }
@@ -75,12 +85,13 @@ final class RemovalGuard {
             boolean confirmed,
             boolean refused) {
         long nowMillis = context.getMonotonicMillis();
-        preparationAllowed = confirmed && tables.stream().allMatch(TableReachability::hasOverTwoThirds);
-        if (!preparationAllowed) {
-            preparationClosedMillis = nowMillis;
+        if (!confirmed || !tables.stream().allMatch(TableReachability::hasOverTwoThirds)) {
+            state = State.BLOCKED;
+            blockedMillis = nowMillis;
+        } else {
+            state = isolated ? State.ISOLATED : State.OPEN;
         }
-        open = preparationAllowed && !isolated;
-        if (!open) {
+        if (!isOpen()) {
             closedMillis = nowMillis;
         }
         held = reducedTables.stream().anyMatch(TableReachability::maySilentMembersServe);
@@ -91,13 +102,13 @@ final class RemovalGuard {
                 && tables.stream().allMatch(TableReachability::reachesMajority)
                 && reducedTables.stream().allMatch(TableReachability::stopsSilentMembersAfterLoss)
                 && prober.haveTwoPeersRepliedSince(nowMillis - MAX_REPLY_AGE_MILLIS);
-        if ((open && !refused && !held) || !viable) {
+        if ((isOpen() && !refused && !held) || !viable) {
             lossStartMillis = context.clock().getRunningMillis();
         }
     }
 
     boolean isOpen() {
-        return open;
+        return state == State.OPEN;
     }
 
     /** Returns whether the unreachable members may be enough of their own table to go on serving in it. */
@@ -110,14 +121,13 @@ final class RemovalGuard {
         return heldMillis;
     }
 
-    /** Unlike {@link #isOpen}, this ignores an isolation: with many members silent, some floodfill has always drawn such a sample. */
     boolean allowsPreparation() {
-        return preparationAllowed;
+        return state != State.BLOCKED;
     }
 
     /** Returns the monotonic time since which {@link #allowsPreparation} has held. */
     long getPreparationSinceMillis() {
-        return preparationClosedMillis;
+        return blockedMillis;
     }
 
     /** Returns the monotonic time since which removals have been allowed. */

@@ -91,9 +91,6 @@ public final class RosterMaintainer {
 
     private long tickMillis;
 
-    /** Whether the network counts as split only because a removal is refused or held. Liars can cause that, so it blocks no admission. */
-    private boolean bridged;
-
     public RosterMaintainer(
             MembershipContext context,
             LocalRoster local,
@@ -165,7 +162,7 @@ public final class RosterMaintainer {
     }
 
     public boolean mayAcknowledge() {
-        return replicaLease.mayAcknowledge();
+        return replicaLease.mayAcknowledge() && lease.getState() == MajorityLease.State.HELD;
     }
 
     /** Runs before a poll that ends a restart or a long silence is applied. */
@@ -207,6 +204,10 @@ public final class RosterMaintainer {
     /** Returns whether a member may be on the other side of a split. After a restart, any may be until the probes have shown it. */
     public boolean mayBeSeparated(long position) {
         return splitState.isSplit() && (isSilent(position) || !isDetectionComplete());
+    }
+
+    public boolean isJustLost(long position) {
+        return lossAgreement.isJustLost(position);
     }
 
     /** Checks at once whether the silent members are back. */
@@ -383,19 +384,18 @@ public final class RosterMaintainer {
             probingSinceMillis = nowMillis;
         }
         tickMillis = nowMillis;
-        boolean split = tables.stream().anyMatch(TableReachability::isSplit);
         boolean blocked = removalAgreement.isRefused()
                 || guard.isHeld()
                 || !tables.stream().allMatch(TableReachability::hasOverTwoThirds);
-        // Members that refuse a removal may bridge a split, in which the silent side knows no admission since its
-        // start.
-        bridged = !split
-                && ((removalAgreement.isRefused() && members.maySilentMembersRead())
-                        || reducedTables.stream().anyMatch(TableReachability::isSplit));
-        if (split || isDetectionComplete()) {
-            splitState.setSplit(
-                    split || bridged,
-                    (bridged ? SlotSchedule.REMOVAL_DELAY_MILLIS : 0) + getDetectionDelayMillis(members));
+        if (tables.stream().anyMatch(TableReachability::isSplit)) {
+            splitState.setKind(SplitState.Kind.SEPARATED, getDetectionDelayMillis(members));
+        } else if (isDetectionComplete()) {
+            // Members that refuse a removal may bridge a split, whose silent side knows no later admission.
+            boolean bridged = (removalAgreement.isRefused() && members.maySilentMembersRead())
+                    || reducedTables.stream().anyMatch(TableReachability::isSplit);
+            splitState.setKind(
+                    bridged ? SplitState.Kind.BRIDGED : SplitState.Kind.NONE,
+                    SlotSchedule.REMOVAL_DELAY_MILLIS + getDetectionDelayMillis(members));
         }
         if (blocked || isDetectionComplete()) {
             guard.setBlocked(blocked);
@@ -431,7 +431,7 @@ public final class RosterMaintainer {
                 .takeDueMembers(
                         local.getRoster(),
                         slotMillis,
-                        local.isRecentlyConfirmed() && !refresher.isIsolated() && (bridged || !splitState.isSplit()))
+                        local.isRecentlyConfirmed() && !refresher.isIsolated() && splitState.allowsAdmissions())
                 .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
         if (!changes.isEmpty()) {
             applyDelta(RosterDelta.of(changes));

@@ -166,6 +166,7 @@ public final class RosterPoll {
     /** Whether the votes of erased floodfills may decide. They give a first table only to a founder that has waited for a backup, and knows of no later members. */
     private final boolean acceptsErasedVotes;
 
+    private final boolean isNewRouter;
     private final boolean isErasedVolunteer;
     private final boolean isRestored;
     private final boolean awaitsBackups;
@@ -208,6 +209,7 @@ public final class RosterPoll {
         acceptsErasedVotes = !local.lacksTable()
                 || (context.isFounder(context.getOwnPosition()) && !expectsBackup && !local.hasLostLaterMembers());
         boolean isFounder = context.isFounder(context.getOwnPosition());
+        isNewRouter = local.lacksTable() && !isFounder;
         isErasedVolunteer = local.isErased() && !isFounder;
         isRestored = local.getOrigin() == LocalRoster.Origin.BACKUP && isFounder;
         awaitsBackups = expectsBackup && isRestored;
@@ -371,7 +373,7 @@ public final class RosterPoll {
      * other such founders have confirmed it.
      */
     private boolean isCounted(Vote vote, Contact voter) {
-        if (hasChangedRoster && mayUnknownMembersServeAlone(vote)) {
+        if (hasChangedRoster ? mayUnknownMembersServeAlone(vote) : isNewRouter && vote.awaitsBackups()) {
             return false;
         }
         boolean undoesChanges = hasChangedRoster

@@ -92,6 +92,7 @@ public final class RosterRefresher {
     private boolean growthForgotten;
 
     private long nextEarlyPollMillis = Long.MIN_VALUE;
+    private long nextRenewalMillis = Long.MIN_VALUE;
 
     /** The other addresses at which the next wide poll asks silent peers. One voter's word suffices, since only their keys can reply. */
     private final Map<Contact, Contact> movedPeers = new HashMap<>();
@@ -359,19 +360,39 @@ public final class RosterRefresher {
             }
         };
         if (expired) {
-            QuorumProbe.countInBothTables(
-                    table,
-                    tableReducer.apply(table),
-                    (countedTable, listener) -> new QuorumProbe(
-                            context,
-                            countedTable,
-                            QuorumProbe.createRetentionCheck(context),
-                            TableReachability::reachesHalf,
-                            listener),
-                    agreed -> callback.accept(agreed.get(0)));
+            countHalf(table, callback);
         } else {
             new ListingCount(context, local.getRoster(), table, callback).sendProbes();
         }
+    }
+
+    /** A floodfill that returns from an outage must not wait for its own probes before it acknowledges stores again. */
+    private void renewReadOnlyLease() {
+        if (lease.getState() == MajorityLease.State.READ_ONLY
+                && context.getMonotonicMillis() >= nextRenewalMillis
+                && local.getRoster().findMember(context.getOwnPosition()) != null) {
+            nextRenewalMillis = Long.MAX_VALUE;
+            FloodfillTable table = splitState.getCommonTable(local.getRoster());
+            countHalf(table, reached -> {
+                nextRenewalMillis = context.getMonotonicMillis() + QuorumProbe.getRepeatDelayMillis(table);
+                if (reached) {
+                    lease.renewLease();
+                }
+            });
+        }
+    }
+
+    private void countHalf(FloodfillTable table, Consumer<Boolean> callback) {
+        QuorumProbe.countInBothTables(
+                table,
+                tableReducer.apply(table),
+                (countedTable, listener) -> new QuorumProbe(
+                        context,
+                        countedTable,
+                        QuorumProbe.createRetentionCheck(context),
+                        TableReachability::reachesHalf,
+                        listener),
+                agreed -> callback.accept(agreed.get(0)));
     }
 
     private void reportResult(RosterPoll.Result result, boolean wide) {
@@ -404,6 +425,9 @@ public final class RosterRefresher {
         }
         scheduleNextPoll(result, wide, wasIsolated && state == State.CONNECTED);
         resultListener.accept(result);
+        if (!latestPollFailed) {
+            renewReadOnlyLease();
+        }
     }
 
     /** Overload of the seeds looks like their outage. Founders are too few to matter, and a network's start waits for them. */

@@ -103,6 +103,7 @@ public final class RosterServer {
                 hotKeys.getList(),
                 hotKeys.addSubscriber(request.getSource()),
                 local.isDegraded(),
+                memory != GrowthMemory.RECOVERED && local.mayAwaitLaterMembers(),
                 memory,
                 memory == GrowthMemory.RECOVERED ? recoveryMillis.getAsLong() : 0,
                 splitState.getStartWallMillis());

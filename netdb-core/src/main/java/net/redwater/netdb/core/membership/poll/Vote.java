@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseIndex the index in the request of the roster to which the attached delta applies, if there is one
  * @param pushSecret authenticates the pushes with which the voter amends {@code hotKeys}
  * @param degraded whether the voter misses so many members that some keys cannot be saved
+ * @param awaitsBackups whether the voter is a founder whose disk may be from before the network grew, and that expects to learn so
  * @param splitStartMillis since when the voter has been split, or {@link SplitState#NOT_SPLIT}
  * @param recoveryMillis the time of the recovery if {@code growthMemory} is {@link GrowthMemory#RECOVERED}, and else 0
  */
@@ -39,6 +40,7 @@ public record Vote(
         HotKeyList hotKeys,
         long pushSecret,
         boolean degraded,
+        boolean awaitsBackups,
         GrowthMemory growthMemory,
         long recoveryMillis,
         long splitStartMillis) {
@@ -59,7 +61,8 @@ public record Vote(
     private static final int DEGRADED_FLAG = 4;
     private static final int GROWTH_MEMORY_SHIFT = 3;
     private static final int SPLIT_FLAG = 32;
-    private static final int MAX_FLAGS = 2 * SPLIT_FLAG - 1;
+    private static final int AWAITS_BACKUPS_FLAG = 64;
+    private static final int MAX_FLAGS = 2 * AWAITS_BACKUPS_FLAG - 1;
 
     /** Creates the vote of a floodfill that reaches enough members. */
     public Vote(
@@ -82,6 +85,7 @@ public record Vote(
                 hotKeys,
                 0,
                 false,
+                false,
                 GrowthMemory.NONE,
                 0,
                 SplitState.NOT_SPLIT);
@@ -91,7 +95,7 @@ public record Vote(
         ByteReader reader = new ByteReader(bytes);
         Freshness freshness = FRESHNESS_VALUES.get(reader.readBoundedU8("freshness", FRESHNESS_VALUES.size() - 1));
         int flags = reader.readBoundedU8("vote flags", MAX_FLAGS);
-        GrowthMemory growthMemory = GROWTH_MEMORY_VALUES.get((flags & ~SPLIT_FLAG) >> GROWTH_MEMORY_SHIFT);
+        GrowthMemory growthMemory = GROWTH_MEMORY_VALUES.get((flags & (SPLIT_FLAG - 1)) >> GROWTH_MEMORY_SHIFT);
         long recoveryMillis = growthMemory == GrowthMemory.RECOVERED ? Member.readTime(reader) : 0;
         long splitStartMillis = (flags & SPLIT_FLAG) != 0 ? Member.readTime(reader) : SplitState.NOT_SPLIT;
         long pushSecret = reader.readLong();
@@ -106,6 +110,7 @@ public record Vote(
                 HotKeyList.readRemaining(reader, HotKeyList.MAX_KEY_COUNT),
                 pushSecret,
                 (flags & DEGRADED_FLAG) != 0,
+                (flags & AWAITS_BACKUPS_FLAG) != 0,
                 growthMemory,
                 recoveryMillis,
                 splitStartMillis);
@@ -130,6 +135,7 @@ public record Vote(
                 .writeU8((overloaded ? OVERLOADED_FLAG : 0)
                         | (recordsLost ? RECORDS_LOST_FLAG : 0)
                         | (degraded ? DEGRADED_FLAG : 0)
+                        | (awaitsBackups ? AWAITS_BACKUPS_FLAG : 0)
                         | (splitStartMillis != SplitState.NOT_SPLIT ? SPLIT_FLAG : 0)
                         | (GROWTH_MEMORY_VALUES.indexOf(growthMemory) << GROWTH_MEMORY_SHIFT));
         if (growthMemory == GrowthMemory.RECOVERED) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -115,9 +116,11 @@ public final class Electorate {
             return sets;
         }
         // Younger members take the removed ones' votes.
-        FloodfillTable remainingTable = FloodfillTable.of(table.getFloodfills().stream()
-                .filter(member -> !removedPositions.contains(member.getPosition()))
-                .toList());
+        FloodfillTable remainingTable = table.applyChanges(
+                removedPositions.stream()
+                        .map(position -> Objects.requireNonNull(table.findFloodfill(position)))
+                        .toList(),
+                List.of());
         return getVoterTables(remainingTable).stream()
                 .map(voters -> new VoterSet(voters, Set.of()))
                 .toList();

@@ -229,6 +229,14 @@ public final class LocalRoster {
         return Math.max(0, backupDeadlineMillis - context.getMonotonicMillis());
     }
 
+    /** Returns whether this founder has just restarted without later members. Its disk may be from before the network grew. */
+    public boolean mayAwaitLaterMembers() {
+        return getBackupTimeoutLeftMillis() > 0
+                && !isErased()
+                && context.isFounder(context.getOwnPosition())
+                && !context.hasLaterMembers(getRoster());
+    }
+
     private void startBackupTimeout() {
         backupDeadlineMillis = context.getMonotonicMillis() + BACKUP_TIMEOUT_MILLIS;
     }

@@ -5,19 +5,31 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordType;
 
 /**
- * The time in which no majority can have removed this floodfill together with a third of the table (R15). It lasts for the service
+ * The time in which no majority can have removed this floodfill together with a third of the voters (R15). It lasts for the service
  * retention from the latest contact with half of the voters, and also runs while the router is stopped.
  */
 public final class MajorityLease {
+    public enum State {
+        HELD,
+        /** The floodfill acknowledges no store, so that its successors need not wait a whole retention from its removal (R7). */
+        READ_ONLY,
+        EXPIRED;
+
+        public static State fromAge(NetworkParameters parameters, long ageMillis) {
+            long durationMillis = getDurationMillis(parameters);
+            return ageMillis > durationMillis ? EXPIRED : 2 * ageMillis > durationMillis ? READ_ONLY : HELD;
+        }
+    }
+
     private static final int SAVES_PER_LEASE = 8;
+
+    /** The value of {@code renewalMonotonicMillis} while only {@code savedWallMillis} dates the contact, which an earlier process had. */
+    private static final long INHERITED = Long.MIN_VALUE;
 
     private final MembershipContext context;
     private final MembershipStore store;
     private long savedWallMillis;
     private long renewalMonotonicMillis;
-
-    /** Whether only {@code savedWallMillis} dates the latest contact, which was that of an earlier process. */
-    private boolean inherited;
 
     public MajorityLease(MembershipContext context, MembershipStore store) {
         this.context = context;
@@ -27,7 +39,12 @@ public final class MajorityLease {
 
     /** Returns the silence after which a minority answers no lookup. It stops renewing within a removal delay, and answers for a read lag after the expiry. */
     public static long getLossTimeoutMillis(NetworkParameters parameters) {
-        return getDurationMillis(parameters) + SlotSchedule.REMOVAL_DELAY_MILLIS + SlotSchedule.MAX_READ_LAG_MILLIS;
+        return SlotSchedule.REMOVAL_DELAY_MILLIS + getDurationMillis(parameters) + SlotSchedule.MAX_READ_LAG_MILLIS;
+    }
+
+    /** Returns for how long no save has counted a minority at the end of the loss timeout. A slot allows for the last save's duration. */
+    public static long getSaveFreeMillis(NetworkParameters parameters) {
+        return getDurationMillis(parameters) / 2 + SlotSchedule.MAX_READ_LAG_MILLIS - SlotSchedule.SLOT_MILLIS;
     }
 
     /** A minority serves each service record that was saved before its separation until that expires. */
@@ -38,18 +55,24 @@ public final class MajorityLease {
     public void load() {
         for (long wallMillis : store.loadTimes(MembershipStore.RowKind.MAJORITY_CONTACT)) {
             savedWallMillis = wallMillis;
-            inherited = true;
+            renewalMonotonicMillis = INHERITED;
         }
     }
 
+    public State getState() {
+        return State.fromAge(
+                context.getParameters(),
+                renewalMonotonicMillis == INHERITED
+                        ? getSavedAgeMillis()
+                        : context.getMonotonicMillis() - renewalMonotonicMillis);
+    }
+
     public boolean isExpired() {
-        long ageMillis = inherited ? getSavedAgeMillis() : context.getMonotonicMillis() - renewalMonotonicMillis;
-        return ageMillis > getDurationMillis(context.getParameters());
+        return getState() == State.EXPIRED;
     }
 
     public void renewLease() {
         renewalMonotonicMillis = context.getMonotonicMillis();
-        inherited = false;
         if (getSavedAgeMillis() > getDurationMillis(context.getParameters()) / SAVES_PER_LEASE) {
             savedWallMillis = context.getWallMillis();
             store.putTime(MembershipStore.RowKind.MAJORITY_CONTACT, savedWallMillis);

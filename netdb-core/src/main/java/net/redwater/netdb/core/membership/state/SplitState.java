@@ -10,9 +10,17 @@ import net.redwater.netdb.core.routing.FloodfillTable;
 public final class SplitState {
     public static final long NOT_SPLIT = Long.MAX_VALUE;
 
+    public enum Kind {
+        NONE,
+        /** A removal is refused or held. Liars can cause that, so it blocks no admission. */
+        BRIDGED,
+        SEPARATED
+    }
+
     private final MembershipContext context;
     private final MembershipStore store;
     private long startWallMillis = NOT_SPLIT;
+    private Kind kind = Kind.NONE;
 
     public SplitState(MembershipContext context, MembershipStore store) {
         this.context = context;
@@ -25,6 +33,11 @@ public final class SplitState {
 
     public boolean isSplit() {
         return startWallMillis != NOT_SPLIT;
+    }
+
+    /** A split that is only stored, or reported by others, may be a separation. */
+    public boolean allowsAdmissions() {
+        return !isSplit() || kind == Kind.BRIDGED;
     }
 
     public long getStartWallMillis() {
@@ -40,10 +53,11 @@ public final class SplitState {
     }
 
     /** {@code delayMillis} is the time by which a new split was detected late. */
-    public void setSplit(boolean split, long delayMillis) {
-        if (split && !isSplit()) {
+    public void setKind(Kind newKind, long delayMillis) {
+        kind = newKind;
+        if (kind != Kind.NONE && !isSplit()) {
             adoptStart(context.getWallMillis() - delayMillis);
-        } else if (!split && isSplit()) {
+        } else if (kind == Kind.NONE && isSplit()) {
             startWallMillis = NOT_SPLIT;
             store.delete(MembershipStore.RowKind.SPLIT_START, 0);
         }
