@@ -145,6 +145,22 @@ with echoes and stolen time for both commits.
 Its slowest 1% at the peak, 1,896 ms, had 555 ms of late timers and transit, 638 of further attempts, 391 of link delay, 105 of waiting for the quorum, 83 of cell repair and 73 of fsync.
 After the crash, 3,122 of their 5,651 ms were further attempts after a response without a quorum, and 946 after silence.
 
+## Third cluster: `e02cbef9` and `957d2c6a`, alternating
+
+Six runs of `redwater-quarter.toml` on the same 32 machines, in the order of the table, held for 55 core-hours. No answer was wrong.
+
+| Seed | Commit | Stolen at the peak, percent: mean; worst host | Peak: p50; p99 | Echoes' p99 | Crowd: p99 | After the crash: p99; failed |
+|---|---|---|---|---|---|---|
+| 11 | e02cbef9 | 9.8; 43 | 549; 1,130 | | 1,081 | 3,949; 2,900 |
+| 11 | 957d2c6a | 6.1; 45 | 522; 995 | 841 | 930 | 3,998; 2,900 |
+| 12 | 957d2c6a | 3.9; 28 | 506; 860 | 719 | 889 | 3,621; 0 |
+| 12 | e02cbef9 | 6.5; 39 | 541; 1,081 | | 954 | 3,555; 1 |
+| 13 | e02cbef9 | 6.6; 60 | 532; 1,036 | | 1,098 | 4,882; 21 |
+| 13 | 957d2c6a | 8.8; 59 | 528; 1,212 | 1,447 | 913 | 4,915; 5 |
+
+**The second cluster's difference was the machines.** In each pair the run with less stolen time has the lower p99, whichever commit it is. At equal steal the two are within
+about 100 ms, and after the crash within 2%. The failures of seed 11 are keys without a quorum: the examples have 4 or 5 faulty members in each group.
+
 ## What stands in the way, largest first
 
 1. **Relays and replicas on stalling hosts:** 29 to 37% of the tail at the peak is their queues, and another 25 to 34% is retries. Pools rank tunnels by their minimum round trip, which a stall does not raise. The stalls
