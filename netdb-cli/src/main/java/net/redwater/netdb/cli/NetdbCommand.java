@@ -24,9 +24,11 @@ import net.redwater.netdb.cli.common.Output;
 import net.redwater.netdb.cli.common.OutputException;
 import net.redwater.netdb.cli.devnet.DemoCommand;
 import net.redwater.netdb.cli.devnet.DevnetCommand;
+import net.redwater.netdb.cli.router.BackupCommand;
 import net.redwater.netdb.cli.router.CreateNetworkCommand;
 import net.redwater.netdb.cli.router.InitCommand;
 import net.redwater.netdb.cli.router.JoinCommand;
+import net.redwater.netdb.cli.router.RestoreCommand;
 import net.redwater.netdb.cli.router.RouterCommand;
 import net.redwater.netdb.cli.scenario.ScenarioCommand;
 import net.redwater.netdb.core.presence.FloodfillMode;
@@ -67,6 +69,8 @@ public final class NetdbCommand {
             CreateNetworkCommand.class,
             JoinCommand.class,
             RouterCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             StatusCommand.class,
             KeygenCommand.class,
             DelegateCommand.class,

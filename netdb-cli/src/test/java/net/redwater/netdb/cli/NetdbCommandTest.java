@@ -150,6 +150,22 @@ final class NetdbCommandTest {
     }
 
     @Test
+    void restoreGivesANewDirectoryTheIdentityOfTheBackup() {
+        Path original = directory.resolve("original");
+        Path backup = directory.resolve("backup");
+        Path restored = directory.resolve("restored");
+        String contact = runCommand("init", "--data-dir", original, "--udp-advertise", "192.0.2.1:7650")
+                .assertExitCode(0)
+                .stdout();
+
+        runCommand("backup", "--data-dir", original, "--out", backup).assertExitCode(0);
+        runCommand("restore", "--data-dir", restored, "--from", backup).assertExitCode(0);
+
+        assertThat(runCommand("init", "--data-dir", restored).stdout()).isEqualTo(contact);
+        runCommand("backup", "--data-dir", original, "--out", backup).assertBadInput("backup", "exists");
+    }
+
+    @Test
     void createNetworkAcceptsContactsFromWindowsTextFile() throws IOException {
         List<String> contacts = initializeFounders();
         Path networkFile = directory.resolve("network.toml");

@@ -38,29 +38,33 @@ public final class PrivateFiles {
 
     /** Durably creates a file with mode 0600; throws {@link FileAlreadyExistsException} if it exists. */
     static void createFile(Path file, String text) throws IOException {
-        writeFile(file, text, "rw-------", PrivateFiles::linkNewFile);
+        createFile(file, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static void createFile(Path file, byte[] bytes) throws IOException {
+        writeFile(file, bytes, "rw-------", PrivateFiles::linkNewFile);
     }
 
     /** Like {@link #createFile}, for a file without secrets, whose mode the umask decides. */
     static void createPublicFile(Path file, String text) throws IOException {
-        writeFile(file, text, "rw-rw-rw-", PrivateFiles::linkNewFile);
+        writeFile(file, text.getBytes(StandardCharsets.UTF_8), "rw-rw-rw-", PrivateFiles::linkNewFile);
     }
 
     /** Durably creates or replaces a file with mode 0600. */
     public static void replaceFile(Path file, String text) throws IOException {
-        writeFile(file, text, "rw-------", PrivateFiles::moveFile);
+        writeFile(file, text.getBytes(StandardCharsets.UTF_8), "rw-------", PrivateFiles::moveFile);
     }
 
     /** Like {@link #replaceFile}, for a file without secrets, whose mode the umask decides. */
     static void replacePublicFile(Path file, String text) throws IOException {
-        writeFile(file, text, "rw-rw-rw-", PrivateFiles::moveFile);
+        writeFile(file, text.getBytes(StandardCharsets.UTF_8), "rw-rw-rw-", PrivateFiles::moveFile);
     }
 
     private static void moveFile(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private static void writeFile(Path file, String text, String permissions, FileInstaller installer)
+    private static void writeFile(Path file, byte[] bytes, String permissions, FileInstaller installer)
             throws IOException {
         Path temporaryFile = file.resolveSibling(
                 file.getFileName() + "." + HexFormat.of().formatHex(generateSecret(Integer.BYTES)) + ".tmp");
@@ -68,7 +72,7 @@ public final class PrivateFiles {
         FileChannel channel = FileChannel.open(temporaryFile, options, toAttributes(file, permissions));
         try {
             try (channel) {
-                ByteBuffer content = StandardCharsets.UTF_8.encode(text);
+                ByteBuffer content = ByteBuffer.wrap(bytes);
                 while (content.hasRemaining()) {
                     channel.write(content);
                 }
@@ -78,10 +82,15 @@ public final class PrivateFiles {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
+        syncDirectory(file.resolveSibling("."));
+    }
+
+    /** Makes the creations, renames and deletions in {@code directory} durable. */
+    static void syncDirectory(Path directory) throws IOException {
         // Windows cannot open a directory.
-        if (isPosix(file)) {
-            try (FileChannel directory = FileChannel.open(file.resolveSibling("."))) {
-                directory.force(true);
+        if (isPosix(directory)) {
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
             }
         }
     }
