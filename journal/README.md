@@ -123,6 +123,7 @@ each decision; [docs](../docs) has the current ones.
 - [Configuration files](configuration-files.md)
 - [The HTTP API and the devnet](http-api-and-devnet.md)
 - [What an operator can see of the network](network-visibility.md)
+- [Backups without stale replicas](backups.md)
 - [Datagrams that wait for ARP](unresolved-neighbors.md)
 - [Which addresses a router sends to](destination-addresses.md)
 - [Authenticating the router to commands](api-authentication.md)
